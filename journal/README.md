@@ -564,3 +564,88 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Turnover makes a late capture use expired units](bug-turnover-beside-a-late-hold.md) | Fixed |
 | Bug: [A cut across generations delayed `cut_off`](bug-no-cut-off-across-generations.md) | Fixed |
 | Bug: [Six small faults in setting up, metrics and alarms](setup-and-alarms.md) | Fixed |
+
+### After release 1.1.0
+
+| Entry | Status |
+|---|---|
+| [A fenced site's IDs go into the log](a-fenced-sites-ids-in-the-log.md) | Stands |
+| [A team is not a site](a-team-is-not-a-site.md) | Stands |
+| [An oracle for expiry and credits](an-oracle-for-expiry.md) | Stands |
+| [One budget for the archiver's memory](archive-memory.md) | Stands |
+| [The customer's 436 machines at release 1.1.0](customer-machines-at-1-1.md) | Record |
+| [An order reaches every part or none](orders-to-every-part.md) | Stands |
+| [Three cases in which expired units last](what-expiry-cannot-know.md) | Stands |
+| [Where a return's time goes](where-a-return-goes.md) | Record |
+| [A write-off is like an open hold](write-offs-as-holds.md) | Stands |
+| Bug: [Bug: a call that a library merged got another verdict than alone](bug-a-batchs-refusal-became-each-calls.md) | Fixed |
+| Bug: [A failed sweep or a damaged file stopped the copying](bug-a-failed-task-stops-the-archiver.md) | Fixed in part |
+| Bug: [A clock that was hours fast made an expiry take lasting units](bug-a-far-clock-told-nobody.md) | Fixed |
+| Bug: [Bug: Java's feed readers stayed at the one node that refused their token](bug-a-feed-reader-stayed-at-a-refusing-node.md) | Fixed |
+| Bug: [A late site gave every request more time](bug-a-late-site-gave-every-request-more-time.md) | Fixed |
+| Bug: [A lot was known only by its request's ID](bug-a-lot-was-known-by-its-id.md) | Fixed |
+| Bug: [A member can hold another site back by overstating its size (open)](bug-a-member-overstates-a-site.md) | Fixed |
+| Bug: [Bug: behind a proxy, a given-up call acted long after its deadline](bug-a-proxy-outlived-the-deadline.md) | Fixed |
+| Bug: [Bug: Python's `batch()` failed over only 128 calls](bug-a-python-batch-stayed-at-a-dead-site.md) | Fixed |
+| Bug: [Bug: a restarted node takes its replay for load](bug-a-replay-passes-for-load.md) | Fixed |
+| Bug: [Bug: one odd date, or one long name, halted a node](bug-a-request-halted-a-node.md) | Fixed |
+| Bug: [A part took its team for the site](bug-a-team-was-taken-for-its-site.md) | Fixed |
+| Bug: [After a backup was put back, a poller missed alerts](bug-alerts-numbered-again.md) | Fixed |
+| Bug: [After a fast clock, each small top-up raised another alert](bug-alerts-repeated-after-a-fast-clock.md) | Fixed |
+| Bug: [A purchase was given another account's `insufficient`](bug-another-calls-answer.md) | Fixed |
+| Bug: [Invoices, merges and sweeps ran out of memory](bug-archive-queries-run-out-of-memory.md) | Fixed |
+| Bug: [Locales, paths, hosts and groups that the archiver did not take](bug-archiver-and-its-surroundings.md) | Fixed |
+| Bug: [Backups that exited with 0 were not whole](bug-backups-that-are-not-whole.md) | Fixed |
+| Bug: [`escrow withdraw --up-to --id` was undecided after any fence](bug-chargeback-after-a-fence.md) | Fixed |
+| Bug: [An older gap hid a lost site's spending from the credit](bug-credit-after-an-older-gap.md) | Fixed in part |
+| Bug: [Bug: after a silence, Java sent a backlog at 100 calls a second](bug-credit-forgot-waiting-calls.md) | Fixed |
+| Bug: [A credit misjudged jobs that were retried](bug-credit-paid-for-a-retry.md) | Fixed |
+| Bug: [A cursor that had been kept as a number repeated events](bug-cursor-kept-as-a-number.md) | Fixed in part |
+| Bug: [`cut_off` for units that a release had freed in reach](bug-cut-off-after-a-release.md) | Fixed |
+| Bug: [`cut_off` because of a grant that nobody spent](bug-cut-off-for-an-unspent-grant.md) | Fixed |
+| Bug: [A drained site could not leave while others sold units that expire](bug-expiring-sales-keep-a-drained-site.md) | Fixed |
+| Bug: [An expiry that met a heal took lasting units](bug-expiry-met-a-heal.md) | Fixed |
+| Bug: [An expiry spared the wrong purchase, came back as a duplicate, and took minutes](bug-expiry-spared-the-wrong-purchase.md) | Fixed |
+| Bug: [An export froze an account on a retired site's word](bug-export-believed-a-retired-site.md) | Fixed |
+| Bug: [An export charged a retried job twice](bug-export-charged-a-job-twice.md) | Fixed in part |
+| Bug: [Bug: calls that waited for a dead site used up the retries of local ones](bug-far-calls-used-up-local-retries.md) | Fixed |
+| Bug: [Java's feed readers trusted a revoked node on a new connection](bug-feed-resumed-with-a-revoked-node.md) | Fixed |
+| Bug: [A finalize from release 1.0 could stop between two versions](bug-finalize-stopped-halfway.md) | Fixed |
+| Bug: [A healthy node drops stamped writes early while connections keep coming](bug-foreign-stamps-end-early.md) | Open |
+| Bug: [No feed showed a freeze that came before its account's name](bug-freeze-of-a-nameless-account.md) | Fixed |
+| Bug: [One site's full disks kept every account from being frozen](bug-full-site-blocks-freezes.md) | Fixed |
+| Bug: [A hold opened after its ID had been cancelled](bug-hold-after-its-cancel.md) | Fixed |
+| Bug: [Every `bench --host` polled every starting node](bug-hosts-polled-every-starting-node.md) | Fixed |
+| Bug: [An import's rerun froze an account again](bug-import-froze-again.md) | Fixed in part |
+| Bug: [Bug: the libraries trusted a revoked node](bug-libraries-trusted-a-revoked-node.md) | Fixed in part |
+| Bug: [Balances that met a heal stalled their steward's site](bug-many-balances-stall-a-site.md) | Fixed |
+| Bug: [A batch of freezes stalled its whole site](bug-many-freezes-stall-a-site.md) | Fixed |
+| Bug: [A given-up freeze or unfreeze at a new site undid a later one](bug-old-freeze-at-a-new-site.md) | Fixed |
+| Bug: [A finalize from release 1.0 made old holds' captures `expired`](bug-old-holds-at-a-finalize.md) | Fixed in part |
+| Bug: [A credit paid for spending that was over a day old](bug-old-spending-was-written-off.md) | Fixed in part |
+| Bug: [Bug: in a divided cluster, `oldest` was no cursor](bug-oldest-was-no-cursor.md) | Fixed |
+| Bug: [The manual's way to replace a site's only node was refused](bug-only-node-add-two.md) | Fixed |
+| Bug: [A node outside the team turns valid calls away](bug-passed-calls.md) | Open |
+| Bug: [A refund was never paid, if its chain of duplicates spanned an upgrade](bug-refund-of-a-chain-across-an-upgrade.md) | Fixed in part |
+| Bug: [A credit paid for a refund whose charge was lost](bug-refund-outlived-its-charge.md) | Fixed in part |
+| Bug: [A refused drain or move was carried out in most parts](bug-refused-orders-acted.md) | Fixed |
+| Bug: [`escrow reopen` believed its own cluster file](bug-reopen-trusted-its-file.md) | Fixed |
+| Bug: [A node with a reordered file and no record said `cut_off`](bug-reordered-nodes-without-a-record.md) | Fixed |
+| Bug: [A node that restarted gave members' positions to new nodes](bug-restart-took-a-members-position.md) | Fixed |
+| Bug: [A restored purchase hid the spending of expired units](bug-restored-purchase-hid-late-spending.md) | Fixed |
+| Bug: [A revoked token still read from the archiver](bug-revoked-token-at-the-archiver.md) | Fixed |
+| Bug: [One flipped bit gave wrong answers that were called complete](bug-rot-in-the-archive.md) | Fixed in part |
+| Bug: [Bug: batches of `{}` kept a node's other callers waiting](bug-scraps-blocked-a-listener.md) | Fixed |
+| Bug: [An edit could retire a site down to one node](bug-site-retired-to-one-node.md) | Fixed |
+| Bug: [A restored divided site said that it had stopped, and gave yeses](bug-stopped-site-serves-on.md) | Fixed |
+| Bug: [A summary trusted a site's clock, and a list left a site out](bug-summary-trusted-a-sites-clock.md) | Fixed |
+| Bug: [Bug: Python's `ArchiveClient` waited for the name server](bug-the-archive-client-waited-for-the-name-server.md) | Fixed |
+| Bug: [The audit skipped accounts in doubt, and called right refusals wrong](bug-the-audit-skipped-accounts-in-doubt.md) | Fixed |
+| Bug: [Bug: Python and TypeScript refused the cursor `"0"` in a divided cluster](bug-the-cursor-0-as-a-text.md) | Fixed |
+| Bug: [The benchmark's driver held retries back](bug-the-driver-held-retries-back.md) | Fixed |
+| Bug: [Bug: the roll call waits for the parts' replay](bug-the-roll-call-waits-for-the-parts.md) | Fixed in part |
+| Bug: [The vault deleted what it could not read, and was slow to find rot](bug-the-vault-deleted-what-it-could-not-read.md) | Fixed |
+| Bug: [Three lost disks took a fenced site's IDs](bug-three-disks-took-a-fenced-sites-ids.md) | Fixed |
+| Bug: [Bug: over TLS an early 401 or 413 was lost, and nginx dropped every node](bug-tls-lost-an-early-refusal.md) | Fixed |
+| Bug: [A shorter log left no gap unless the archiver had read beyond it](bug-unseen-shorter-log.md) | Fixed in part |
+| Bug: [An upgrade from 1.0 took an old expiry off the next purchase](bug-upgrade-shrank-a-purchase.md) | Fixed |
