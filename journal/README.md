@@ -587,6 +587,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A member can hold another site back by overstating its size (open)](bug-a-member-overstates-a-site.md) | Fixed |
 | Bug: [Bug: behind a proxy, a given-up call acted long after its deadline](bug-a-proxy-outlived-the-deadline.md) | Fixed |
 | Bug: [Bug: Python's `batch()` failed over only 128 calls](bug-a-python-batch-stayed-at-a-dead-site.md) | Fixed |
+| Bug: [One node's reordered file suspends every sound node that restarts](bug-a-reordered-file-suspends-others.md) | Open |
 | Bug: [Bug: a restarted node takes its replay for load](bug-a-replay-passes-for-load.md) | Fixed |
 | Bug: [Bug: one odd date, or one long name, halted a node](bug-a-request-halted-a-node.md) | Fixed |
 | Bug: [A part took its team for the site](bug-a-team-was-taken-for-its-site.md) | Fixed |
