@@ -75,7 +75,7 @@ class ChargedMachinesTest {
   @Test
   void theSmokeWorkloadKeepsEveryPromise() throws IOException {
     assertThat(report(scenario("smoke", 3, 1)).path("violations"))
-        .hasSize(6)
+        .hasSize(7)
         .allMatch(count -> count.asLong() == 0);
   }
 
