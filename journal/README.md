@@ -596,6 +596,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A purchase was given another account's `insufficient`](bug-another-calls-answer.md) | Fixed |
 | Bug: [Invoices, merges and sweeps ran out of memory](bug-archive-queries-run-out-of-memory.md) | Fixed |
 | Bug: [Locales, paths, hosts and groups that the archiver did not take](bug-archiver-and-its-surroundings.md) | Fixed |
+| Bug: [A backup gave way to an archive that had gone back to an older copy](bug-backup-gives-way-to-an-older-copy.md) | Fixed |
 | Bug: [Backups that exited with 0 were not whole](bug-backups-that-are-not-whole.md) | Fixed |
 | Bug: [`escrow withdraw --up-to --id` was undecided after any fence](bug-chargeback-after-a-fence.md) | Fixed |
 | Bug: [An older gap hid a lost site's spending from the credit](bug-credit-after-an-older-gap.md) | Fixed in part |
@@ -621,12 +622,14 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Bug: the libraries trusted a revoked node](bug-libraries-trusted-a-revoked-node.md) | Fixed in part |
 | Bug: [Balances that met a heal stalled their steward's site](bug-many-balances-stall-a-site.md) | Fixed |
 | Bug: [A batch of freezes stalled its whole site](bug-many-freezes-stall-a-site.md) | Fixed |
+| Bug: [The step to format 6 forgot the lasting part of a write-off](bug-migration-forgets-the-lasting-write-off.md) | Fixed |
 | Bug: [A given-up freeze or unfreeze at a new site undid a later one](bug-old-freeze-at-a-new-site.md) | Fixed |
 | Bug: [A finalize from release 1.0 made old holds' captures `expired`](bug-old-holds-at-a-finalize.md) | Fixed in part |
 | Bug: [A credit paid for spending that was over a day old](bug-old-spending-was-written-off.md) | Fixed in part |
 | Bug: [Bug: in a divided cluster, `oldest` was no cursor](bug-oldest-was-no-cursor.md) | Fixed |
 | Bug: [The manual's way to replace a site's only node was refused](bug-only-node-add-two.md) | Fixed |
 | Bug: [A node outside the team turns valid calls away](bug-passed-calls.md) | Open |
+| Bug: [A purchase from after a fence is taken to be written off (open)](bug-purchase-hides-behind-a-write-off.md) | Open |
 | Bug: [A refund was never paid, if its chain of duplicates spanned an upgrade](bug-refund-of-a-chain-across-an-upgrade.md) | Fixed in part |
 | Bug: [A credit paid for a refund whose charge was lost](bug-refund-outlived-its-charge.md) | Fixed in part |
 | Bug: [A refused drain or move was carried out in most parts](bug-refused-orders-acted.md) | Fixed |
