@@ -575,6 +575,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [One budget for the archiver's memory](archive-memory.md) | Stands |
 | [The customer's 436 machines at release 1.1.0](customer-machines-at-1-1.md) | Record |
 | [An order reaches every part or none](orders-to-every-part.md) | Stands |
+| [The peak after the fixes to release 1.1.0](the-peak-after-the-fixes.md) | Record |
 | [Three cases in which expired units last](what-expiry-cannot-know.md) | Stands |
 | [Where a return's time goes](where-a-return-goes.md) | Record |
 | [A write-off is like an open hold](write-offs-as-holds.md) | Stands |
