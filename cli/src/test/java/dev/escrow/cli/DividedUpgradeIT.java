@@ -13,16 +13,12 @@ class DividedUpgradeIT {
   @Test
   void aDividedClusterRollsToThisBuildUnderLoadAndKeepsEverything(@TempDir Path dir)
       throws Exception {
-    var story = new UpgradeIT(dir);
-    try {
-      story.rollFrom(
-          "release-1.1",
-          "bc1cc325",
-          /* archiverGoesFirst= */ true,
-          /* parts= */ 2,
-          /* iadNodes= */ 12);
-    } finally {
-      story.stopTheArchivers();
-    }
+    UpgradeIT.rollsFrom(
+        dir,
+        "release-1.1",
+        "bc1cc325",
+        /* archiverGoesFirst= */ true,
+        /* parts= */ 2,
+        /* iadNodes= */ 12);
   }
 }

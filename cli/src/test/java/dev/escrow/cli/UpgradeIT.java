@@ -34,8 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Upgrades real processes from each release to this build, and from this build to that of
@@ -63,20 +61,20 @@ class UpgradeIT {
     assertThat(build.exit()).as(build.err()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "release-1.0, 650ff4a0, true",
-    "release-1.0, 650ff4a0, false",
-    "release-protocol-12, ac67605f, true",
-    "release-protocol-12, ac67605f, false",
-    "release-1.1, bc1cc325, false"
-  })
-  void aClusterOfAReleaseRollsToThisBuildUnderLoadAndKeepsEverything(
-      String folder, String commit, boolean archiverGoesFirst) throws Exception {
-    rollFrom(folder, commit, archiverGoesFirst, /* parts= */ 1, /* iadNodes= */ 3);
+  /** A roll takes minutes, so each release has a class of its own, and those run side by side. */
+  static void rollsFrom(
+      Path dir, String folder, String commit, boolean archiverGoesFirst, int parts, int iadNodes)
+      throws Exception {
+    var story = new UpgradeIT(dir);
+    try {
+      story.rollFrom(folder, commit, archiverGoesFirst, parts, iadNodes);
+    } finally {
+      story.stopTheArchivers();
+    }
   }
 
-  void rollFrom(String folder, String commit, boolean archiverGoesFirst, int parts, int iadNodes)
+  private void rollFrom(
+      String folder, String commit, boolean archiverGoesFirst, int parts, int iadNodes)
       throws Exception {
     Path released = THIS.resolve("target").resolve(folder);
     Tools.require(
