@@ -634,6 +634,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A refund was never paid, if its chain of duplicates spanned an upgrade](bug-refund-of-a-chain-across-an-upgrade.md) | Fixed in part |
 | Bug: [A credit paid for a refund whose charge was lost](bug-refund-outlived-its-charge.md) | Fixed in part |
 | Bug: [A refused drain or move was carried out in most parts](bug-refused-orders-acted.md) | Fixed |
+| Bug: [`escrow reopen` takes an empty file of payments](bug-reopen-takes-an-empty-file.md) | Open |
 | Bug: [`escrow reopen` believed its own cluster file](bug-reopen-trusted-its-file.md) | Fixed |
 | Bug: [A node with a reordered file and no record said `cut_off`](bug-reordered-nodes-without-a-record.md) | Fixed |
 | Bug: [A node that restarted gave members' positions to new nodes](bug-restart-took-a-members-position.md) | Fixed |
