@@ -89,7 +89,7 @@ def heir_is_lost_in_a_retirement(c: Cluster) -> None:
     c.do("kill", heir)
     assert until(lambda: c.operate("fence", heir, "--for-ever"))
     (c.folder / "payments").write_text("".join(f"{account} opening 900\n" for account in accounts))
-    assert c.operate("reopen", "--payments", str(c.folder / "payments"))
+    assert c.operate("reopen", "--payments", str(c.folder / "payments"), "--count", str(len(accounts)))
     other, written_off = next(site for site in c.names if site not in ("fra", heir)), losses(c)
     expect(until(lambda: c.status("fra", 0)["retirement"] == "closed", 2 * RETENTION_S), "it still closes", c.status("fra", 0)["retirement"])
     left = {account: c.balance(account, other).get("remaining", 0) + written_off.get(account, 0) for account in accounts}

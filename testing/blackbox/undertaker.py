@@ -147,11 +147,12 @@ class Undertaker:
     def reopen(self, heir, gone):
         """Blocks the payments that the heir does not know, and lifts the suspension. Its leader dies meanwhile."""
         path = self.demo.folder.parent / "payments.txt"
-        path.write_text("".join(f"{account} {key} {units}\n" for account, key, units in self.payments(gone)))
+        payments = self.payments(gone)
+        path.write_text("".join(f"{account} {key} {units}\n" for account, key, units in payments))
         preview, start = self.command("reopen", "--payments", str(path), "--dry-run"), now()
         with ThreadPoolExecutor() as pool:
             pool.submit(self.nemesis.kill_leader, heir)
-            report, end = self.command("reopen", "--payments", str(path)), now()
+            report, end = self.command("reopen", "--payments", str(path), "--count", str(len(payments))), now()
         if not (preview and report and report["reopened"]):
             return self.expect(False, "its accounts could not be reopened")
 

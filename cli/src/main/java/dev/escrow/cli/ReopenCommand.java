@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Option;
       "",
       "Example:",
       "  ./escrow reopen --payments payments.txt --dry-run",
-      "  ./escrow reopen --payments payments.txt"
+      "  ./escrow reopen --payments payments.txt --count 1250"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in what is required.
 final class ReopenCommand implements Callable<Integer> {
@@ -55,6 +57,21 @@ final class ReopenCommand implements Callable<Integer> {
       description =
           "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site in the 30 days before the fence, or within retention_s if that is longer. Double quotes round an ID are no part of it, as in an Idempotency-Key.")
   Path file;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description =
+          "How many such purchases your books have, without which nothing is reopened. Count them there, and not in the file, since this shows whether the file is whole.")
+  @Nullable Long count;
+
+  // Lets the command go on although the cluster knows none of the payments. It is off because that
+  // is how a wrong file looks. Turn it on if every payment was lost with the site.
+  // See journal/bug-reopen-takes-an-empty-file.md.
+  @Option(
+      names = "--all-unknown",
+      description = "Your word that the file is right, though the cluster knows no payment in it.")
+  boolean allUnknown;
 
   // Shows which payments would be blocked, and changes nothing. The gain was not measured. It is
   // off because the accounts then stay suspended. Turn it on first, to check the file of payments.
@@ -82,8 +99,11 @@ final class ReopenCommand implements Callable<Integer> {
               .filter(payment -> isSuspended.test(payment.account()))
               .forEach(byHeir.computeIfAbsent(sites.getFirst(), _ -> new ArrayList<>())::add);
         });
+    if (!dryRun && !heirs.isEmpty()) {
+      checkWords(byHeir);
+    }
     List<Comparison> comparisons = new ArrayList<>();
-    byHeir.forEach((heir, its) -> comparisons.addAll(compareAll(its, heir)));
+    byHeir.forEach((heir, its) -> compareAll(its, heir, !dryRun).forEach(comparisons::add));
     List<Comparison> unmatched =
         comparisons.stream().filter(payment -> payment.credited != payment.units).toList();
     try {
@@ -119,7 +139,35 @@ final class ReopenCommand implements Callable<Integer> {
 
   /** The whole file is checked first, so that a mistake in it changes nothing. */
   private List<Call> readPayments() {
-    return TextFiles.lines(file).filter(line -> !line.isBlank()).map(ReopenCommand::parse).toList();
+    List<Call> payments =
+        TextFiles.lines(file).filter(line -> !line.isBlank()).map(ReopenCommand::parse).toList();
+    if (count != null && count != payments.size()) {
+      throw new IllegalArgumentException(
+          "nothing was changed, since %s has %d payments, and your books have %d"
+              .formatted(file, payments.size(), count));
+    }
+    return payments;
+  }
+
+  /** The payments that matter are those that no site knows, so no site can tell that one lacks. */
+  private void checkWords(Map<String, List<Call>> byHeir) {
+    if (count == null) {
+      throw new IllegalArgumentException(
+          "nothing was changed, since a payment that the file lacks can be credited twice, and a reopening cannot be undone; count the payments in your books, not in the file, and add --count N");
+    }
+    if (!allUnknown && seemsForeign(byHeir)) {
+      throw new IllegalArgumentException(
+          "nothing was changed, since the cluster has credited none of these payments; check that the lines are ACCOUNT ID UNITS with the IDs that you sent, and add --all-unknown if they are");
+    }
+  }
+
+  private boolean seemsForeign(Map<String, List<Call>> byHeir) {
+    return byHeir.values().stream().anyMatch(payments -> !payments.isEmpty())
+        && byHeir.entrySet().stream()
+            .allMatch(
+                heir ->
+                    compareAll(heir.getValue(), heir.getKey(), false)
+                        .noneMatch(payment -> payment.credited > 0));
   }
 
   private static Call parse(String line) {
@@ -141,18 +189,19 @@ final class ReopenCommand implements Callable<Integer> {
   }
 
   /** A site passes a payment on to its account's steward, if that is another heir. */
-  private List<Comparison> compareAll(List<Call> payments, String heir) {
+  private Stream<Comparison> compareAll(List<Call> payments, String heir, boolean blocks) {
     return payments.stream()
-        .gather(Gatherers.mapConcurrent(PAYMENTS_AT_ONCE, (Call payment) -> compare(payment, heir)))
-        .toList();
+        .gather(
+            Gatherers.mapConcurrent(
+                PAYMENTS_AT_ONCE, (Call payment) -> compare(payment, heir, blocks)));
   }
 
-  private Comparison compare(Call payment, String heir) {
+  private Comparison compare(Call payment, String heir, boolean blocks) {
     String path =
         "/v1/accounts/%s/blocked-purchases/%s"
             .formatted(Operator.encoded(payment.account()), Operator.encoded(payment.id()));
     try {
-      JsonNode known = dryRun ? operator.call(heir, "GET", path, "") : block(heir, path);
+      JsonNode known = blocks ? block(heir, path) : operator.call(heir, "GET", path, "");
       return new Comparison(
           payment.account(),
           payment.id(),

@@ -69,7 +69,7 @@ final class DemoIT {
     SharedDemo.await("fra is fenced", () -> escrow("fence fra --for-ever").waitFor() == 0);
     assertThat(run(3, "status --timeout 2")).contains("take no new own-ID purchase");
     Path payments = Files.createFile(dir.resolve("payments.txt"));
-    run(0, "reopen --payments " + payments);
+    run(0, "reopen --count 0 --payments " + payments);
     assertThat(run(0, "status --timeout 2")).contains("fenced").doesNotContain("down");
     assertThat(run(0, "audit acme")).contains("1 of 1 sound");
     demo.destroy();

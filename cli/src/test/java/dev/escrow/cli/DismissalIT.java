@@ -119,7 +119,11 @@ class DismissalIT {
     await("their connections are refused", () -> refusalsAt("iad-0") >= refused + 4);
 
     // Had it sent sin the new token, sin would have refused that, and the command would fail.
-    order("reopen", "--payments=" + Files.writeString(dir.resolve("payments"), "acme order 1"));
+    order(
+        "reopen",
+        "--count=1",
+        "--all-unknown",
+        "--payments=" + Files.writeString(dir.resolve("payments"), "acme order 1"));
     for (String node : SURVIVORS) {
       assertThat(status(node).path("ready").asBoolean()).isTrue();
       await("no alarm is left", () -> status(node).path("alarms").toString().equals("[]"));

@@ -215,7 +215,8 @@ class LostSiteIT {
     assertThat(order("admin", "reopen", "--payments=" + payments, "--dry-run").out())
         .containsPattern("a/b\\+c\\? +100 +0 +unknown")
         .doesNotContain("heard");
-    JsonNode report = order("admin", "reopen", "--payments=" + payments, "--json").json();
+    JsonNode report =
+        order("admin", "reopen", "--payments=" + payments, "--count=2", "--json").json();
     assertThat(report.at("/unmatched/0/state").asText()).isEqualTo("blocked");
 
     assertThat(client("fra").purchase(account, "a/b+c?", 100))

@@ -116,7 +116,8 @@ class MigrationIT {
 
     assertThat(onDemo(NEW, "status").out()).contains("take no new own-ID purchase");
     Path none = Files.createFile(dir.resolve("payments.txt"));
-    await("they reopen", () -> onDemo(NEW, "reopen", "--payments=" + none).exit() == 0);
+    await(
+        "they reopen", () -> onDemo(NEW, "reopen", "--count=0", "--payments=" + none).exit() == 0);
     buy("sin", accounts.getFirst(), "after", 5);
     await(
         "all are credited",

@@ -15,6 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scripted node has suspended every account, and notes the orders that it gets. */
 class ReopenCommandTest {
@@ -94,9 +96,41 @@ class ReopenCommandTest {
     assertThat(orders).endsWith("/v1/sites/iad/reopen");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "acme first 1\n", "acme first 1\nacme second 1"})
+  void aFileThatLacksSomeOfThePaymentsChangesNothing(String payments) throws IOException {
+    assertThat(reopen(payments, "")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(reopen(payments, " --count 3")).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(orders).isEmpty();
+  }
+
+  @Test
+  void aStewardThatHadNoPaymentsIsReopened() throws IOException {
+    assertThat(reopen("", " --count 0")).isZero();
+
+    assertThat(orders).containsExactly("/v1/sites/iad/reopen");
+  }
+
+  @Test
+  void aFileOfWhichTheClusterKnowsNothingChangesNothingUnlessItIsVouchedFor() throws IOException {
+    String payments = "acme lost-1 1\nacme lost-2 1\n";
+    assertThat(reopen(payments)).isEqualTo(Exit.BAD_INPUT);
+    assertThat(reopen(payments, " --dry-run")).isZero();
+    assertThat(orders).isEmpty();
+
+    assertThat(reopen(payments, " --count 2 --all-unknown")).isZero();
+
+    assertThat(orders).hasSize(3).endsWith("/v1/sites/iad/reopen");
+  }
+
   private int reopen(String payments) throws IOException {
+    return reopen(payments, " --count " + payments.lines().count());
+  }
+
+  private int reopen(String payments, String options) throws IOException {
     Files.writeString(dir.resolve("payments"), payments);
-    return run("reopen --payments DIR/payments --dir DIR");
+    return run("reopen --payments DIR/payments --dir DIR" + options);
   }
 
   private void answer(HttpExchange exchange) throws IOException {
@@ -106,8 +140,8 @@ class ReopenCommandTest {
       orders.add(path);
     }
     String body =
-        "{%s \"ready\": true, \"reach\": {\"iad\": \"up\"}, \"suspended\": [\"%s\"]}"
-            .formatted(identity, suspended);
+        "{%s \"ready\": true, \"reach\": {\"iad\": \"up\"}, \"suspended\": [\"%s\"], \"units\": %d}"
+            .formatted(identity, suspended, path.contains("lost-") ? 0 : 1);
     try (exchange) {
       exchange.sendResponseHeaders(isOrder && path.endsWith("in-an-open-part") ? 400 : 200, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
