@@ -9,8 +9,8 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.ServerChannel;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -20,8 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * connections, while their callers give up on them.
  *
  * <p>A thread reads every socket that has anything before it runs a new timer. That leaves each
- * empty, unless its reading is switched off or it has had its fill. A port may take just one
- * connection on each trip, so only a trip without any shows that its queue is empty.
+ * empty, unless its reading is switched off or it has had its fill.
  */
 public final class Arrivals extends ChannelDuplexHandler {
   /** A thread that keeps up dates what it reads no more than about this much too early. */
@@ -54,7 +53,6 @@ public final class Arrivals extends ChannelDuplexHandler {
 
   private long leftNanos;
   private int readsThisTrip;
-  private long trips;
 
   /** Netty asks for more after each trip. Any other request ends a time without reading. */
   private boolean expectsRequest;
@@ -69,6 +67,9 @@ public final class Arrivals extends ChannelDuplexHandler {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel port) {
+        // Or on epoll, Netty would end each trip after one connection, with others still queued.
+        DefaultMaxMessagesRecvByteBufAllocator trips = port.config().getRecvByteBufAllocator();
+        trips.respectMaybeMoreData(false);
         port.pipeline().addFirst(new Arrivals(System.nanoTime()), next);
       }
     };
@@ -152,14 +153,8 @@ public final class Arrivals extends ChannelDuplexHandler {
     var config = context.channel().config();
     if (readsThisTrip > 0) {
       leftNanos = System.nanoTime();
-      if (context.channel() instanceof ServerChannel) {
-        leftSome = true;
-        long trip = ++trips;
-        afterSweep(context.executor(), () -> leftSome &= trips != trip || !config.isAutoRead());
-      } else {
-        MaxMessagesRecvByteBufAllocator buffers = config.getRecvByteBufAllocator();
-        leftSome = readsThisTrip >= buffers.maxMessagesPerRead();
-      }
+      MaxMessagesRecvByteBufAllocator buffers = config.getRecvByteBufAllocator();
+      leftSome = readsThisTrip >= buffers.maxMessagesPerRead();
       readsThisTrip = 0;
     }
     context.fireChannelReadComplete();
