@@ -299,7 +299,7 @@ public final class Server {
       network.reportJoined(
           Math.max(Collections.max(voters), listed.lastPlaceAmong(voters, highest)) + 1);
     }
-    network.disputedPosition().ifPresent(fileCheck::noteDispute);
+    fileCheck.noteDispute(network::disputedPosition);
     fileCheck.tick(new SiteSize(listed.size(), highest + 1), network.reportedSize(), view.ready());
     node.restrict(fileCheck.restriction());
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.raft.model.ReplicatedLog.Restriction;
 import dev.escrow.server.peer.SiteSize;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Holds a node back while its cluster file may be older than its site.
@@ -21,7 +22,8 @@ import java.util.Optional;
  *   <li>It is suspended if a node has joined its site that neither its file nor its log names. A
  *       majority's logs name every node that joins, so this never suspends a site's real majority.
  *   <li>It is suspended if, before it has served, a node of its site lists the nodes in another
- *       order. It would send to the wrong addresses, and take the silence for a cut.
+ *       order, until most of the site agrees with it. It might send to the wrong addresses, and
+ *       take the silence for a cut.
  * </ul>
  */
 final class StaleFileCheck {
@@ -63,9 +65,9 @@ final class StaleFileCheck {
   }
 
   /** A node that has served has been borne out by its site, so the peer is the one at fault. */
-  void noteDispute(String description) {
-    if (!hasServed) {
-      dispute = Optional.of(description);
+  void noteDispute(Supplier<Optional<String>> unsettled) {
+    if (!hasServed || dispute.isPresent()) {
+      dispute = unsettled.get();
     }
   }
 
@@ -83,7 +85,7 @@ final class StaleFileCheck {
   Optional<String> alarm(boolean ready) {
     if (dispute.isPresent()) {
       return Optional.of(
-          "this node does not serve, because %s; put the nodes back in order in whichever cluster file is wrong, delete positions.json in that node's data folder, and restart that node and then this one"
+          "this node does not serve, because %s; put the nodes back in order in whichever cluster file is wrong, delete positions.json in that node's data folder, and restart that node"
               .formatted(dispute.get()));
     }
     if (unknownJoined == 0 && (ready || !fileIsStale)) {

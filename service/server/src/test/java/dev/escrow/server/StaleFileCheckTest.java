@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.raft.model.ReplicatedLog.Restriction;
 import dev.escrow.server.peer.SiteSize;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StaleFileCheckTest {
@@ -33,12 +34,22 @@ class StaleFileCheckTest {
     var served = new StaleFileCheck();
     served.tick(THREE, THREE, true);
 
-    served.noteDispute("iad-1 has moved");
-    check.noteDispute("iad-1 has moved");
+    served.noteDispute(() -> Optional.of("iad-1 has moved"));
+    check.noteDispute(() -> Optional.of("iad-1 has moved"));
 
     assertThat(served.restriction()).isNotEqualTo(Restriction.SUSPENDED);
     assertThat(after(THREE, THREE, false)).isEqualTo(Restriction.SUSPENDED);
     assertThat(check.alarm(false).orElseThrow()).contains("iad-1 has moved");
+  }
+
+  @Test
+  void itEndsOnceTheDisputeIsSettled() {
+    check.noteDispute(() -> Optional.of("iad-1 has moved"));
+
+    check.noteDispute(Optional::empty);
+
+    assertThat(after(THREE, THREE, false)).isEqualTo(Restriction.NONE);
+    assertThat(check.alarm(false)).isEmpty();
   }
 
   @Test

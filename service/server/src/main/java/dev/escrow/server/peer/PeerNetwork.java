@@ -76,6 +76,7 @@ public final class PeerNetwork implements Network {
   private final PairKeys keys;
   private final Seals seals;
   private final SiteSizes sizes;
+  private final PositionDisputes positions;
   private final Datagrams datagrams;
   private final IncompatiblePeers incompatible;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
@@ -89,7 +90,6 @@ public final class PeerNetwork implements Network {
   private volatile Set<NodeId> members;
   private List<String> fenced = List.of();
   private Consumer<NodeId> exitListener = _ -> {};
-  private Optional<String> disputedPosition = Optional.empty();
   private long droppedMessages;
   private long wanDatagramBytes;
 
@@ -103,6 +103,7 @@ public final class PeerNetwork implements Network {
     this.keys = new PairKeys(self, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self);
+    this.positions = new PositionDisputes(self);
     this.incompatible = new IncompatiblePeers(loop::nanos);
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
@@ -235,9 +236,9 @@ public final class PeerNetwork implements Network {
     return sizes.reported();
   }
 
-  /** Says which node a peer of this site has at another position, if any has. On the loop. */
+  /** See {@link PositionDisputes#unsettled}. On the loop. */
   public Optional<String> disputedPosition() {
-    return disputedPosition;
+    return positions.unsettled(file);
   }
 
   /** Tells the peers how many of this site's nodes have joined, if that is news. On the loop. */
@@ -283,18 +284,6 @@ public final class PeerNetwork implements Network {
   private void believeSizes(NodeId from, SiteSizes.Report report) {
     if (!isFenced(from) && sizes.hear(from, report)) {
       reportSizes(peer -> peer.site() == from.site());
-    }
-  }
-
-  private void hearPositions(NodeId from, NodePositions theirs) {
-    if (!isRetired(from) && disputedPosition.isEmpty()) {
-      disputedPosition =
-          theirs
-              .movedIn(file)
-              .map(
-                  name ->
-                      "the node at %s has %s at another position"
-                          .formatted(file.member(from).peer(), name));
     }
   }
 
@@ -465,6 +454,7 @@ public final class PeerNetwork implements Network {
         hearSizes(from, hello.sizes());
         seals.learn(from, hello.run(), hello.datagramNumber());
         link(lane).identify(socket, hello.run());
+        tellPositions(hello);
         return;
       }
       require(hello == null || hello.dialect().knows(seals.version()), OTHER_RELEASE);
@@ -473,7 +463,7 @@ public final class PeerNetwork implements Network {
         return;
       }
       if (type == Frames.POSITIONS && from.site() == self.site()) {
-        hearPositions(from, NodePositions.decode(frame.message()));
+        positions.hear(from, NodePositions.decode(frame.message()), file);
         return;
       }
       require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
@@ -593,7 +583,7 @@ public final class PeerNetwork implements Network {
 
     /**
      * A node with no record of its own can learn only from its site that its file is out of order.
-     * It must hear this even if that is why it is refused.
+     * It must hear this even if that is why it is refused, and whichever of the two has dialled.
      */
     private void tellPositions(Hello claim) {
       if (claim.from().site() == self.site()

@@ -345,6 +345,23 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aDisputeWithOneNodeEndsOnceMostOfTheSiteAgreesWithThisOne() {
+    var sites = new ArrayList<>(file.sites());
+    var nodes = new ArrayList<>(sites.get(1).nodes());
+    Collections.swap(nodes, 1, 2);
+    sites.set(1, new ClusterFile.Site(sites.get(1).name(), nodes));
+    Peer wrong = new Peer(file.withSites(sites), IAD_3, null, ProtocolVersion.FOURTH);
+    new Peer(file, IAD_1, null, ProtocolVersion.FOURTH);
+    Peer sound = new Peer(file, IAD_0, null, ProtocolVersion.FOURTH);
+    await("the dispute", () -> sound.loop.call(sound.network::disputedPosition).isPresent());
+
+    new Peer(file, new NodeId(0, 2), null, ProtocolVersion.FOURTH);
+
+    await("its end", () -> sound.loop.call(sound.network::disputedPosition).isEmpty());
+    await("the other's", () -> wrong.loop.call(wrong.network::disputedPosition).isPresent());
+  }
+
+  @Test
   void aListedCertificateCannotPassForANewerNode() {
     Peer receiver = new Peer(withIad(2), IAD_0, tls(IAD_0));
 
@@ -1007,8 +1024,15 @@ class PeerNetworkTest {
     final List<Heard> heard = new CopyOnWriteArrayList<>();
 
     Peer(ClusterFile file, NodeId self, @Nullable Tls tls) {
+      this(file, self, tls, null);
+    }
+
+    Peer(ClusterFile file, NodeId self, @Nullable Tls tls, @Nullable Integer version) {
       this.self = self;
       network = new PeerNetwork(file, self, tls, loop);
+      if (version != null) {
+        network.setVersion(version);
+      }
       for (Channel channel : Channel.values()) {
         network.listen(
             channel,
