@@ -1,19 +1,28 @@
-# A node outside the team turns valid calls away
+# A node outside the team turned valid calls away, and charged a stale one
 
-**Who found it.** A tester, on real processes of release 1.1.0, as two bugs. Both are open.
+**Who found it.** A tester found two bugs on real processes of release 1.1.0. We found the third while choosing their cure, and showed it in the simulator.
 
-**How it showed.** At a node that does not run the account's part, a plain HTTP write that followed its own 404, 402, freeze or threshold was `unavailable`, 50 times of 50, with no fault. And `Prefer: wait=25` ended as soon as one backup paused for 300 ms.
+**How it showed.** All three need a node that does not run the account's part, and a plain HTTP caller.
 
-**Cause.** `Passer` dates a call by an estimate of its deputy's clock. That clock may have stood still, so `Deputy` takes 200 ms off, as for any dated call. A door holds a refusal for only 30 ms, so the next call seems older than it, and an HTTP caller cannot say that it still waits. As for the wait, `Passer` gives up all calls of a silent deputy, and sends none twice.
+- A write that followed its own 404, 402, freeze or threshold was `unavailable`, 50 times of 50, with no fault.
+- `Prefer: wait=25` ended as soon as one backup paused for 300 ms, and after 20 s in any case.
+- A call lay at a machine that was suspended for a second, with its clock. A lookup elsewhere said 404 meanwhile, and the call was then charged.
 
-**Cures that were considered,** none of them built.
+**Cause.** `Passer` dated a call only by an estimate of its deputy's clock. That clock may have stood still, so `Deputy` took 200 ms off, which was too much for the first case. The passer's own clock may have stood still too, and then it was too little.
+As for the wait, `Passer` gave up all calls of a silent deputy, and a deadline loses a fifth to drift when it is put on another clock.
 
-| Option | Verdict |
+**Fix.** The passer stamps such a call with the `SiteMoment` that it knew before the call came, which no clock can make too late. It learns moments from the shared log, and from version 14 also with the replies to stamped calls. So it knows what a backup in the team would know.
+A call that awaits a decision goes to the next deputy with its first date and stamp, and the last one is told that its caller has gone. So does a call whose deputy has used up the shortened time.
+
+| Option (argued) | Why it lost |
 |---|---|
 | Hold refusals for 250 ms at such a node | It makes every refusal late |
-| Send a reading with each refusal, and date calls by real readings | It helps only a caller that comes back to the same node, which one behind a balancer does not |
-| Stamp the call with the passer's own `SiteMoment` | This looks right. The moment must be from before the call reached the machine, so the passer needs a short history of them, and a node that wakes from a pause must use an old one |
+| Date by real readings alone | It helps only a caller that comes back to the same node |
+| Wait for a fresh reading, and count back from it | It was our first choice, since it is exact to a millisecond or two. But it trusts the passer's clock. Working out what that would break is how we found the third bug |
+| That, with the stamp as a guard | A suspension too short for the guard would still misdate a call |
+| Send a waiting call on whenever its deputy says that it does not serve | In a site that has stopped, it would go round the team as fast as the network allows |
 
-The wait needs the call to go to the next deputy with its first date, as `Forwarding` does for a new leader. Both cures are ones that `Forwarding` has already, which argues for one core under both.
+**Cost.** Each node notes each part's progress with every entry and bulletin, and keeps up to 1,024 such marks for each. Replies to stamped calls take one more turn of the part's loop, and about 15 bytes. The libraries' dated calls are passed as before. None of this was timed.
+A plain write at a node that lags in the log counts as that old, until the first reply.
 
-**Test.** `CallersOutsideATeamTest`, which is expected to fail.
+**Tests.** The four of `CallersOutsideATeamTest` failed before.

@@ -161,6 +161,7 @@ final class Division implements Contacts {
 
   void start() {
     reconfigure(cluster);
+    shared.onProgress(this::noteMoments);
     shared.start();
     site.network().listen(Channel.CALLS, this::receive);
     site.network().onPeerExit(errands::noteExit);
@@ -169,6 +170,12 @@ final class Division implements Contacts {
     herald.start();
     finisher.start();
     host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
+  }
+
+  private void noteMoments() {
+    for (int part = 0; part < passers.size(); part++) {
+      passers.get(part).note(moment(part));
+    }
   }
 
   private void followTheLog() {
@@ -328,7 +335,7 @@ final class Division implements Contacts {
       case Passing.Errand errand -> deputy.run(from, part, errand);
       case Passing.Recall(long tag) -> deputy.recall(from, tag);
       case Passing.Reading reading -> passers.get(part).read(from, reading);
-      case Passing.Replies replies -> passers.get(part).receive(from, replies.batch());
+      case Passing.Replies replies -> passers.get(part).receive(from, replies);
       case Passing.Question question -> passers.get(part).ask(from, question);
       case Passing.News news -> errands.hear(from, part, news);
       case Passing.Answer answer -> errands.hear(answer);

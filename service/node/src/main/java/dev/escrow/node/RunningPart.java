@@ -3,12 +3,14 @@ package dev.escrow.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.parts.Deputy;
 import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.status.PartNews;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -96,6 +98,12 @@ final class RunningPart implements Deputy.Part {
   @Override
   public boolean serving() {
     return requireNonNull(node).serving();
+  }
+
+  @Override
+  public @Nullable SiteMoment moment() {
+    Node running = requireNonNull(node);
+    return running.ledger().activeVersion() >= ProtocolVersion.FOURTH ? running.moment() : null;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.escrow.node.parts;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
+import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
@@ -34,8 +35,11 @@ public final class Deputy {
 
     Intake intake(Caller caller);
 
-    /** On the part's loop, like the two below. */
+    /** On the part's loop, like those below. */
     boolean serving();
+
+    /** Null until every node can read one. */
+    @Nullable SiteMoment moment();
 
     PartOrders orders();
 
@@ -182,6 +186,7 @@ public final class Deputy {
     private final Part part;
     private final BatchName name;
     private final boolean answersQuestions;
+    private final boolean hasStamps;
     private final ReplyBatches.Writer replies =
         new ReplyBatches.Writer(siteName, host.self().number());
 
@@ -197,6 +202,7 @@ public final class Deputy {
       this.part = part;
       name = new BatchName(passer.number(), calls.calls().getFirst().tag());
       answersQuestions = calls.answersQuestions();
+      hasStamps = calls.calls().stream().anyMatch(dated -> dated.stamp() != null);
       unanswered = calls.calls().size();
     }
 
@@ -216,8 +222,17 @@ public final class Deputy {
       if (replies.size() == 0) {
         return;
       }
-      var taken = new Passing.Replies(replies.take(-1, 0, 0, part.serving(), 0, Behind.NONE, 0));
+      ReplyBatch taken = replies.take(-1, 0, 0, part.serving(), 0, Behind.NONE, 0);
       boolean last = unanswered == 0;
+      if (hasStamps) {
+        // The entry that gave these replies counts only once it has been applied in full.
+        part.loop().execute(() -> sendOn(new Passing.Replies(taken, part.moment()), last));
+      } else {
+        sendOn(new Passing.Replies(taken, null), last);
+      }
+    }
+
+    private void sendOn(Passing.Replies taken, boolean last) {
       host.loop()
           .execute(
               () -> {

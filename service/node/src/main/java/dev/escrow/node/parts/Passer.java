@@ -1,5 +1,9 @@
 package dev.escrow.node.parts;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeClock;
@@ -15,8 +19,11 @@ import dev.escrow.node.config.Timing;
 import dev.escrow.node.parts.Passing.Dated;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.Marks;
 import dev.escrow.node.request.SiteMoment;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is a client of that node. It dates each call by a lower bound on the deputy's clock, so
  * that a call which is held up on the way seems no newer than it is, and enters no log after its
- * deadline. No call is sent twice: one whose deputy fails is {@code unavailable}.
+ * deadline. A call that no caller has dated is stamped with what this node knew before it came.
+ *
+ * <p>A call whose deputy fails is {@code unavailable}, unless it awaits a decision. Then it goes to
+ * the next deputy with its first date, so that no copy can be newer than a refusal of another.
  */
 public final class Passer {
   private static final long HAIL_EVERY_NANOS = Millis.toNanos(50);
@@ -56,8 +66,21 @@ public final class Passer {
   private static final Reply UNDECIDED =
       new Reply.Problem(Code.UNAVAILABLE, "no node that keeps this account has answered this one");
 
-  private record Open(
-      Caller caller, long tag, int deputy, long firstTag, long dueNanos, boolean awaitsDecision) {}
+  /**
+   * @param dated by this node's clock, and with the caller's tag
+   */
+  private record Open(Batch batch, Dated dated, int deputy, long firstTag, long passedNanos) {
+    Caller caller() {
+      return batch.caller;
+    }
+
+    /** The deputy's deadline is early by what the clocks may drift, which shortens a long wait. */
+    boolean hasHadItsTime(long nowNanos) {
+      long allowedNanos = dated.deadlineNanos() - passedNanos;
+      return dated.deadlineNanos() - nowNanos
+          <= NodeClock.mostDrift(allowedNanos) + SILENT_NANOS * 2;
+    }
+  }
 
   private record Clock(long run, NodeClock bound, long heardNanos) {}
 
@@ -67,6 +90,7 @@ public final class Passer {
   private final Supplier<List<Integer>> deputies;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final List<Batch> unsent = new ArrayList<>();
+  private final Marks<SiteMoment> moments = new Marks<>();
   private long calledNanos;
   private @Nullable Clock clock;
   private int deputy = -1;
@@ -90,6 +114,15 @@ public final class Passer {
     loop = host.loop();
     turn = host.self().number();
     nextTag = loop.random().nextLong() >>> 2;
+  }
+
+  /** The part has got at least so far by now. */
+  public void note(SiteMoment moment) {
+    SiteMoment last = requireNonNullElse(moments.latest(), SiteMoment.NONE);
+    SiteMoment next = last.orLater(moment);
+    if (!next.equals(last)) {
+      moments.add(loop.nanos(), next);
+    }
   }
 
   private void wake() {
@@ -122,13 +155,21 @@ public final class Passer {
       chooseAnother();
     }
     send(deputy, new Passing.Hail());
-    giveUp(call -> now - call.dueNanos >= 0);
-    open.values().stream()
-        .filter(call -> call.awaitsDecision && !call.caller.isWaiting())
+    giveUp(call -> now - call.dated.deadlineNanos() >= GRACE_NANOS);
+    if (clock != null && !seeksABetter) {
+      // Nothing would show that an earlier deputy has failed.
+      giveUp(call -> call.deputy != deputy && call.batch.waitsOn(call.dated));
+    }
+    tellGone(open.values(), call -> !call.caller().isWaiting());
+    unsent.removeIf(batch -> now - batch.submittedNanos >= SILENT_NANOS && batch.endHopeless());
+  }
+
+  private void tellGone(Collection<Open> calls, Predicate<Open> which) {
+    calls.stream()
+        .filter(call -> call.dated.call().awaitsDecision() && which.test(call))
         .map(call -> Map.entry(call.deputy, new Passing.Gone(call.firstTag)))
         .distinct()
         .forEach(gone -> send(gone.getKey(), gone.getValue()));
-    unsent.removeIf(batch -> now - batch.submittedNanos >= SILENT_NANOS && batch.turnAway());
   }
 
   private void chooseAnother() {
@@ -173,21 +214,32 @@ public final class Passer {
     seeksABetter = !reading.serves();
   }
 
-  public void receive(NodeId from, ReplyBatch batch) {
+  public void receive(NodeId from, Passing.Replies replies) {
+    if (replies.moment() != null) {
+      note(replies.moment());
+    }
+    ReplyBatch batch = replies.batch();
     Set<Caller> answered = new LinkedHashSet<>();
     for (long tag : batch.getWanTagsList()) {
       Open call = open.get(tag);
       if (call != null) {
-        call.caller.waitedOnWan(call.tag);
+        call.caller().waitedOnWan(call.dated.tag());
       }
     }
     ReplyBatches.read(
         batch,
         (tag, reply) -> {
           Open call = open.remove(tag);
-          if (call != null) {
-            call.caller.reply(call.tag, reply);
-            answered.add(call.caller);
+          if (call == null) {
+            return;
+          }
+          boolean isCutShort =
+              reply instanceof Reply.Problem problem
+                  && problem.code() == Code.UNAVAILABLE
+                  && call.hasHadItsTime(loop.nanos());
+          if (!isCutShort || !call.batch.passAgain(call.dated)) {
+            call.caller().reply(call.dated.tag(), reply);
+            answered.add(call.caller());
           }
         });
     answered.forEach(Caller::flush);
@@ -202,17 +254,23 @@ public final class Passer {
     if (call == null) {
       send(from.number(), new Passing.Confirmation(question.number(), false));
     } else {
-      call.caller.confirmWaiting(
-          call.tag,
-          waiting -> send(from.number(), new Passing.Confirmation(question.number(), waiting)));
-      call.caller.flush();
+      call.caller()
+          .confirmWaiting(
+              call.dated.tag(),
+              waiting -> send(from.number(), new Passing.Confirmation(question.number(), waiting)));
+      call.caller().flush();
     }
   }
 
   private void giveUp(Predicate<Open> which) {
     List<Open> lost = open.values().stream().filter(which).toList();
     open.values().removeIf(which);
-    lost.forEach(call -> call.caller.reply(call.tag, UNDECIDED));
+    tellGone(lost, call -> loop.nanos() - call.dated.deadlineNanos() < 0);
+    for (Open call : lost) {
+      if (!call.batch.passAgain(call.dated)) {
+        call.caller().reply(call.dated.tag(), UNDECIDED);
+      }
+    }
     lost.stream().map(Open::caller).distinct().forEach(Caller::flush);
   }
 
@@ -225,8 +283,11 @@ public final class Passer {
   private final class Batch implements Intake {
     private final Caller caller;
 
-    /** By this node's clock, and with the caller's tags. */
+    /** Those that have yet to be passed on, by this node's clock and with the caller's tags. */
     private final List<Dated> calls = new ArrayList<>();
+
+    /** The places among them of those that are to be stamped here. */
+    private final BitSet undated = new BitSet();
 
     private final Map<Long, String> problems = new LinkedHashMap<>();
     private boolean modest;
@@ -238,13 +299,15 @@ public final class Passer {
 
     @Override
     public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+      int place = calls.size();
       add(new Dated(tag, call, earliestNanos, deadlineNanos, null));
+      undated.set(place, calls.size());
     }
 
     /** The deputy allows for one estimate of a clock, and this call has been dated by two. */
     @Override
     public void addDated(Call call, long earliestNanos, long deadlineNanos, long tag) {
-      add(call, earliestNanos - NodeClock.MOST_AHEAD_NANOS, deadlineNanos, tag);
+      add(new Dated(tag, call, earliestNanos - NodeClock.MOST_AHEAD_NANOS, deadlineNanos, null));
     }
 
     @Override
@@ -276,21 +339,52 @@ public final class Passer {
     private void begin() {
       wake();
       submittedNanos = loop.nanos();
+      undated.stream().forEach(place -> calls.set(place, stamped(calls.get(place))));
       problems.forEach((tag, text) -> caller.reply(tag, new Reply.Problem(Code.INVALID, text)));
       if (!problems.isEmpty()) {
         caller.flush();
       }
       if (open.size() + calls.size() > MAX_OPEN) {
-        turnAway();
+        turnAway(_ -> true);
       } else {
         pass();
       }
     }
 
-    boolean turnAway() {
-      calls.forEach(dated -> caller.reply(dated.tag(), UNDECIDED));
+    private Dated stamped(Dated it) {
+      SiteMoment stamp = requireNonNullElse(moments.before(it.earliestNanos()), SiteMoment.NONE);
+      return new Dated(it.tag(), it.call(), it.earliestNanos(), it.deadlineNanos(), stamp);
+    }
+
+    private void turnAway(Predicate<Dated> which) {
+      Map<Boolean, List<Dated>> ends = calls.stream().collect(partitioningBy(which));
+      calls.clear();
+      calls.addAll(requireNonNull(ends.get(false)));
+      requireNonNull(ends.get(true)).forEach(dated -> caller.reply(dated.tag(), UNDECIDED));
       caller.flush();
-      return true;
+    }
+
+    /** Turns away the calls that cannot wait for a deputy, and tells whether that was all. */
+    boolean endHopeless() {
+      turnAway(dated -> !waitsOn(dated));
+      return calls.isEmpty();
+    }
+
+    boolean waitsOn(Dated dated) {
+      return dated.call().awaitsDecision()
+          && dated.deadlineNanos() - loop.nanos() > 2 * SILENT_NANOS
+          && caller.isWaiting();
+    }
+
+    /** Has the call go out with the next reading of a deputy's clock, if it can still wait. */
+    boolean passAgain(Dated dated) {
+      if (!waitsOn(dated)) {
+        return false;
+      }
+      if (calls.isEmpty()) {
+        unsent.add(this);
+      }
+      return calls.add(dated);
     }
 
     void pass() {
@@ -303,11 +397,7 @@ public final class Passer {
         long firstTag = nextTag;
         List<Dated> passed = new ArrayList<>();
         for (Dated call : calls.subList(from, Math.min(calls.size(), from + CALLS_PER_MESSAGE))) {
-          long dueNanos = call.deadlineNanos() + GRACE_NANOS;
-          open.put(
-              nextTag,
-              new Open(
-                  caller, call.tag(), deputy, firstTag, dueNanos, call.call().awaitsDecision()));
+          open.put(nextTag, new Open(this, call, deputy, firstTag, loop.nanos()));
           passed.add(
               new Dated(
                   nextTag++,
@@ -318,6 +408,7 @@ public final class Passer {
         }
         send(deputy, new Passing.Calls(theirs.run, modest, caller.answersQuestions(), passed));
       }
+      calls.clear();
     }
   }
 }

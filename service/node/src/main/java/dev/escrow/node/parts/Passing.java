@@ -32,7 +32,7 @@ public sealed interface Passing {
         case 0 -> new Hail();
         case 1 -> new Reading(in.word(), in.word(), in.flag(), in.flag());
         case 2 -> Calls.decode(in);
-        case 3 -> Replies.of(ReplyBatch.parseFrom(in.blob()));
+        case 3 -> Replies.of(ReplyBatch.parseFrom(in.blob()), null);
         case 4 -> new Question(in.count(), in.count());
         case 5 -> new Confirmation(in.count(), in.flag());
         case 6 -> new Gone(in.count());
@@ -41,6 +41,7 @@ public sealed interface Passing {
         case 9 -> new Errand(in.count(), in.blob());
         case 10 -> new Answer(in.count(), in.blob());
         case 11 -> new Recall(in.count());
+        case 12 -> Replies.of(ReplyBatch.parseFrom(in.blob()), decodeMoment(in));
         default -> throw new MalformedException("an unknown message about passed calls");
       };
     } catch (InvalidProtocolBufferException _) {
@@ -119,18 +120,26 @@ public sealed interface Passing {
     }
   }
 
-  /** The replies to some calls, in the form that clients get. */
-  record Replies(ReplyBatch batch) implements Passing {
-    private static Replies of(ReplyBatch batch) {
+  /**
+   * The replies to some calls, in the form that clients get.
+   *
+   * @param moment from version 14, if the calls had stamps: one that comes after these replies
+   */
+  record Replies(ReplyBatch batch, @Nullable SiteMoment moment) implements Passing {
+    private static Replies of(ReplyBatch batch, @Nullable SiteMoment moment) {
       if (batch.getYesTagsCount() != batch.getYesUnitsCount()) {
         throw new MalformedException("passed yeses without their units");
       }
-      return new Replies(batch);
+      return new Replies(batch, moment);
     }
 
     @Override
     public Encoder encode(Encoder out) {
-      return out.tag(3).blob(batch.toByteArray());
+      out.tag(moment == null ? 3 : 12).blob(batch.toByteArray());
+      if (moment != null) {
+        encodeMoment(moment, out);
+      }
+      return out;
     }
   }
 

@@ -12,6 +12,16 @@ import java.util.OptionalLong;
  *     refusals that the leader has heard from other sites
  */
 public record SiteMoment(long entries, long term, long leaderNanos) {
+  /** It comes before everything. */
+  public static final SiteMoment NONE = new SiteMoment(0, 0, 0);
+
+  /** How far the site had got once both moments had passed. */
+  public SiteMoment orLater(SiteMoment other) {
+    boolean isNewer = term == other.term ? other.leaderNanos - leaderNanos > 0 : other.term > term;
+    SiteMoment reading = isNewer ? other : this;
+    return new SiteMoment(Math.max(entries, other.entries), reading.term, reading.leaderNanos);
+  }
+
   /** The reading of that term's leader's clock, if this is one. */
   public OptionalLong nanosIn(long leadersTerm) {
     return term == leadersTerm ? OptionalLong.of(leaderNanos) : OptionalLong.empty();

@@ -101,6 +101,7 @@ public final class SharedLog {
   private int handOvers;
   private long abstainsUntilTick;
   private boolean pulses;
+  private Runnable onProgress = () -> {};
 
   // The newest of the leader's messages, which this node's reports echo.
   private long heardTerm;
@@ -223,6 +224,11 @@ public final class SharedLog {
       }
       views.refreshSoon();
     }
+  }
+
+  /** The task runs on the site's loop whenever a part's {@link #progress} may have changed. */
+  public void onProgress(Runnable task) {
+    onProgress = task;
   }
 
   /** How far a part has surely got. This node need not run it, and any thread may ask. */
@@ -391,6 +397,7 @@ public final class SharedLog {
   private void publish(Bulletin bulletin) {
     long now = host.loop().nanos();
     published = bulletin;
+    onProgress.run();
     vacancies.hear(bulletin, now);
     feeds.values().forEach(feed -> feed.post(part -> part.hear(bulletin, now)));
   }
@@ -432,6 +439,7 @@ public final class SharedLog {
     for (int part = 0; part < parts; part++) {
       records.setRelease(part, folded.fold().records(part));
     }
+    onProgress.run();
   }
 
   private int self() {
