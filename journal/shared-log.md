@@ -248,7 +248,7 @@ The sequencer is the node to watch on one-core machines. Each part costs it 250 
 
 - They take Raft as given, and each other too: backing assumes one process for each epoch, and vouching assumes backing. Their bounds are small: five entries, three epochs, two terms, two parts and four nodes.
 - They show safety, and that a few good things can happen. They do not show how soon a primary is replaced.
-- A machine that is suspended with its clock, or resumed from an image of its memory, breaks rule 8, as it breaks today's leases. The latter's briefing can also lack records that it has forgotten.
+- A machine that is suspended with its clock, or resumed from an image of its memory, breaks rule 8, as it breaks today's leases. The latter's briefing can also lack records that it has forgotten. `SuspendedPartsTest` and `CopiedMachinesTest` play ten such scenes, and none has a wrong answer. A suspended node outside the team [had one](bug-passed-calls.md).
 - Rule 13's last sentence, `hearsServingAlone`, `hasStopped` and the table of methods are argued only.
 - When an operator gives up most of a site's disks, a surviving primary may have applied records, on notices, that no log has. So it keeps each record until its own log shows it, and halts if an `Appoint` comes first. No model has that.
 

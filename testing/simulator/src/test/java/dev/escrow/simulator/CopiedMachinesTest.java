@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle;
@@ -14,8 +15,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -63,6 +66,32 @@ class CopiedMachinesTest {
     assertThat(site.copy.node(FRA, restored).serving()).isTrue();
     charged.forEach(
         job -> assertThat(site.rig.ask(FRA, (leader + 2) % 3, job)).isEqualTo("replayed"));
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void noNodeOfADividedSiteLosesAYesByBeingRestoredWithItsMemory(int restored, boolean nextIsDown) {
+    var site = new CopiedSite(3, 3);
+    int next = (restored + 1) % 3;
+    int last = (restored + 2) % 3;
+    if (nextIsDown) {
+      site.rig.machine(FRA, next).losePower();
+      site.rig.pass(3000);
+    }
+    List<Call> charged = site.charge(last, 20);
+
+    site.restore(restored);
+    List<Reply> retry = site.copy.send(FRA, restored, charged.getLast());
+    site.copy.send(FRA, restored, site.job(7));
+    site.rig.pass(3000);
+
+    assertThat(retry).map(Rig::text).isSubsetOf("replayed", "unavailable");
+    if (nextIsDown) {
+      site.rig.machine(FRA, next).start();
+    }
+    site.rig.pass(10_000);
+    charged.forEach(job -> assertThat(site.rig.ask(FRA, next, job)).isEqualTo("replayed"));
   }
 
   @Test
@@ -138,12 +167,16 @@ class CopiedMachinesTest {
     final Rig copy;
 
     CopiedSite(int size) {
-      rig = stocked(size);
-      copy = stocked(size);
+      this(size, 1);
     }
 
-    private static Rig stocked(int size) {
-      var rig = new Rig(1, List.of(1, size, 1), "iad", "fra", "sjc");
+    CopiedSite(int size, int parts) {
+      rig = stocked(size, parts);
+      copy = stocked(size, parts);
+    }
+
+    private static Rig stocked(int size, int parts) {
+      var rig = new Rig(1, parts, List.of(1, size, 1), "iad", "fra", "sjc");
       assertThat(rig.insist(FRA, Call.purchase(Story.ACCOUNT, mint(rig), UNITS))).isEqualTo("yes");
       assertThat(rig.insist(FRA, Call.redeem(Story.ACCOUNT, mint(rig), 100))).isEqualTo("yes");
       rig.pass(3000);
