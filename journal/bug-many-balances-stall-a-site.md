@@ -18,4 +18,4 @@ That leaves readers times duplicates in one entry, or 100 million steps. So from
 
 **Cost.** Amid a heal's duplicates, some of many concurrent balances are incomplete where they would have been exact and very late.
 
-**Test.** `ManyBalancesTest`. The walk over all reads has no test of its own, since its cure changes only the time taken.
+**Test.** `ManyBalancesTest`. The cure of the walk over all reads changes only the time taken, so its test counts the bytes that a heal allocates. They were 22 KB for each balance with 800 accounts and with 8,000. With the walk put back they were 29 and 86 KB.
