@@ -17,6 +17,10 @@ An order that does not bind needs every member's reply, and the second site's sh
 
 **What it cost.** After a migration, own IDs' refunds are `unavailable` in a cut for about 54 hours, where it was 27.
 
-**What is left.** A site that joined after the chain's second link was found is not sent that record, if the link was found before version 14. It still says yes to a fourth charge's refund in a cut that hides both earlier payers. `norIsOneAtASiteThatJoinedAfterTwoLinksThatWereFoundBeforeVersion14` is expected to fail.
+**A site that joined later** was not sent the record, if the chain's second link was found before version 14. It still said yes to a fourth charge's refund in a cut that hid both earlier payers.
+Such a record cannot be listed afterwards. But the chain ends a window after its last link, unless there is another, and a member hears of that one with the whole use. So in a migrated cluster, a site that is no founder binds no order until the index has settled a window past its first generation under version 14 (`Refunds.mayLackAChain`).
+
+That costs such a site about 30 hours in which its own IDs' refunds are `unavailable` in a cut, however long ago the migration was. To spare it, every member would have to keep the generation of its finalize and tell it.
+`norIsOneAtASiteThatJoinedAfterTwoLinksThatWereFoundBeforeVersion14` got the false yes before, and `aSiteThatJoinedADayAndAHalfAgoRefundsInACut` shows that the wait ends.
 
 **Tests.** `AfterAMigrationTest.norIsOneWhoseFirstLinkWasFoundUnderVersion12` and `norIsOneAtTheEndOfALongerSuchChain` got the false yes before the fix.

@@ -13,11 +13,14 @@
 | Send the copy to every member (the first draft) | `peak-holds.json` refunds one job in twenty, and nine sites that do not read the stream would each store every copy for a day (computed). It goes to the two readers, which drop it if they have logged that they have the charge, and to all in reach only if a reader is cut off |
 | Let a refund wait for the copy, as a lookup does (argued) | Refunds would be `unavailable` behind any backlog, and while an index is down |
 | Count no more of a lost site's refunds than it is known to have spent (argued) | It passes the test, and does nothing for an account with any earlier spending |
-| Send the copy with each reply to a poll (argued) | A poll does not say that it is for a refund, so every lookup would read a block of the stream |
+| Send the copy with each reply to a poll (argued) | Every lookup would read a block of the stream |
 
 **What it cost.** The refund of an own ID that was charged in an unsettled generation, which is about the last three hours, sends two more messages. It also reads one block of the payer's stream, which may wait for the disk. Neither was measured. Redemptions do no more work.
 
-**What is left.** If the steward orders the refund, and the payer is lost before that order reaches it and before its stream is copied, the refund is still written off beside its charge. That call had no yes. The same holds if the payer's own order reaches some member and its copy reaches neither reader. `norIfItsPayerIsLostBeforeTheOrderArrives` is expected to fail, and a credit by the archive is right in both cases.
+**A payer that was lost in mid-call.** That left a refund which the steward ordered, if the payer was lost before the order reached it. A poll for a refund is now a kind of its own, and the payer sends the copy ahead of its reply (`RefundPayer.onPoll`). We first gave a third value to a flag of the poll, but `EncodingsTest` showed that released versions read that value otherwise. Such a refund reads the stream's block twice, and sends the copy twice. `norIfItsPayerIsLostBeforeTheOrderArrives` failed without that.
+
+**What is left.** The payer's own order may reach some member while its copy reaches neither reader, as at the start of a cut. The write-off is then too large by that charge, as it is by every other charge that the cut kept from the readers, and a credit by the archive is right.
+A cure would carry the charge in the order, for each member to keep if the payer is fenced before the order has spread. We did not build that for one charge among all those. `norIfOnlyASiteThatDoesNotReadThePayersStreamHearsOfTheRefund` is expected to fail.
 
 **Tests.** `FallingWriteOffTest.aCreditDoesNotPayForARefundWhoseChargeIsForgotten` and `norForOneThatTheStewardHadOrdered`.
 
@@ -33,3 +36,5 @@ A refund from before version 12 is on no list, so a new site has it only within 
 | List those records at the finalize | Stored IDs cannot be listed |
 | Have the steward send the earlier record with each repeat | The order comes from another site and can be first, so the new site would need a mark for each ID of whether the totals had it |
 | Take the lost sites' totals as a bound | A refund that was never paid looks the same as one that was counted twice |
+| Flag each record that version 14 writes, and have an order show an unflagged record, which a new site takes off its starting sum | It takes a new message and a flag in every record, and still counts twice if a second site's order, whose record has been flagged meanwhile, arrives first |
+| Admit no site until the records of release 1.0 have expired | Every cluster that upgrades would wait a day to grow, against the loss of all of its sites |

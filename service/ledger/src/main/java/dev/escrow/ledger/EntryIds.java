@@ -141,6 +141,9 @@ public final class EntryIds {
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
       own.add(poll.id());
       holds.add(RequestId.holdKeyOf(poll.id()));
+    } else if (message instanceof Message.RefundPoll(Message.Poll poll) && poll.id() != null) {
+      add(poll);
+      own.add(RefundRecords.firstKey(poll.id()));
     }
   }
 

@@ -171,9 +171,10 @@ record MessageRouter(
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);
-      case Message.Poll m -> {
-        refundDebts.onPoll(from, m);
-        reads.onPoll(from, m, redemptions.onPoll(m, holds.mayCapture(m.id())));
+      case Message.Poll m -> onPoll(from, m);
+      case Message.RefundPoll m -> {
+        refundPayer.onPoll(from, m.poll());
+        onPoll(from, m.poll());
       }
       case Message.Polled m -> reads.onPolled(from, m);
       case Message.Keep m -> reads.onKeep(from, m);
@@ -238,5 +239,10 @@ record MessageRouter(
     }
     holdings.onBorrow(
         borrower, request, withheld, redemptions.borrower.keptFrom(borrower, request));
+  }
+
+  private void onPoll(int from, Message.Poll poll) {
+    refundDebts.onPoll(from, poll);
+    reads.onPoll(from, poll, redemptions.onPoll(poll, holds.mayCapture(poll.id())));
   }
 }

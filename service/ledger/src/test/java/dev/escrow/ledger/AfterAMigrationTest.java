@@ -3,7 +3,6 @@ package dev.escrow.ledger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only the migration knew reaches the sites that take accounts over, or join, afterwards. */
 class AfterAMigrationTest {
@@ -197,7 +195,6 @@ class AfterAMigrationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void norIsOneAtASiteThatJoinedAfterTwoLinksThatWereFoundBeforeVersion14() {
     chargeAgainUnderVersion12();
     passHours(20);
@@ -208,8 +205,20 @@ class AfterAMigrationTest {
     passHours(10);
     sites.cutOff(1 << HEIR | 1 << LAST);
 
-    assertThat(KnownBug.showsAs(new Answer.Refunded(4, false, false), chargeAndRefundAt(newcomer)))
-        .isEqualTo(No.UNDECIDED);
+    assertThat(chargeAndRefundAt(newcomer)).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void aSiteThatJoinedADayAndAHalfAgoRefundsInACut() {
+    migrate(History.MIGRATED_BY_THIS_RELEASE, _ -> {}, _ -> List.of());
+    passHours(60);
+    int newcomer = join();
+    passHours(20);
+    sites.reload(newcomer);
+    passHours(16);
+    sites.isolate(HEIR);
+
+    assertThat(chargeAndRefundAt(newcomer)).isEqualTo(new Answer.Refunded(4, false, false));
   }
 
   private void chargeAgainUnderVersion12() {

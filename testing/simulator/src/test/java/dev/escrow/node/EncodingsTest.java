@@ -56,6 +56,7 @@ class EncodingsTest {
   private static final Map<Class<?>, Integer> NEW_KINDS =
       Map.ofEntries(
           entry(Message.Archiving.class, 12),
+          entry(Message.RefundPoll.class, 14),
           entry(Message.Expiring.class, 13),
           entry(Forked.class, 13),
           entry(Message.Recheck.class, 13),

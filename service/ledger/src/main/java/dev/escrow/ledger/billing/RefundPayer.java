@@ -9,10 +9,12 @@ import dev.escrow.ledger.holder.Announcements;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.ids.RefundEffect;
 import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.Keep;
+import dev.escrow.ledger.model.Message.Poll;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
@@ -115,9 +117,26 @@ public final class RefundPayer implements Component {
    * charge did not, both the refund and the charge would be written off.
    */
   List<Keep> copiesFor(RefundCharge order) {
+    return copiesOf(order.account(), order.id(), order.generation());
+  }
+
+  /** The steward will record the refund on the strength of this site's reply. */
+  public void onPoll(int steward, Poll poll) {
+    Key id = poll.id();
+    if (id == null || steward == site.self) {
+      return;
+    }
+    Charge charge = ids.find(RequestId.own(id));
+    if (charge != null) {
+      copiesOf(poll.account(), id, charge.generation())
+          .forEach(copy -> site.sendToAll(keepersOf(poll.account()), copy));
+    }
+  }
+
+  private List<Keep> copiesOf(Key account, Key id, long generation) {
     return site.upgrade.active() < ProtocolVersion.FOURTH || site.others() == 0
         ? List.of()
-        : ids.unsettledChargesOf(order).stream()
+        : ids.unsettledChargesOf(account, id, generation).stream()
             .map(each -> new Keep(Keep.NO_REPLY, each))
             .toList();
   }

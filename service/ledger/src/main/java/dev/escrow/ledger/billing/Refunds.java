@@ -63,6 +63,12 @@ public final class Refunds implements Component {
   /** By account, the totals of those calls, which its record may not show yet. */
   private final Map<Key, Long> openUnits = new HashMap<>();
 
+  /**
+   * At a site that has joined a migrated cluster, the last generation in which a charge can
+   * continue a chain whose record it was never sent, or 0 until that is known.
+   */
+  private long unlistedChainsEnd;
+
   public Refunds(
       LedgerContext site,
       RequestIds ids,
@@ -180,7 +186,26 @@ public final class Refunds implements Component {
     return site.upgrade.active() >= ProtocolVersion.FOURTH
         && site.generations.sharesImport()
         && (site.generations.settled(site.topology.slotOf(account)) < 2 * ChargeRecord.WINDOW
-            || !debts.inFirstWindow(account, id).all().isEmpty());
+            || !debts.inFirstWindow(account, id).all().isEmpty()
+            || mayLackAChain(account));
+  }
+
+  /** Before version 14, such a use's record was not listed for the sites that join. */
+  private boolean mayLackAChain(Key account) {
+    return site.self >= site.topology.founders()
+        && (unlistedChainsEnd == 0
+            || site.generations.settled(site.topology.slotOf(account)) < unlistedChainsEnd);
+  }
+
+  private void dateUnlistedChains() {
+    if (unlistedChainsEnd == 0
+        && site.self >= site.topology.founders()
+        && site.upgrade.active() >= ProtocolVersion.FOURTH
+        && site.generations.sharesImport()
+        && site.reconfiguration.isActive()) {
+      // Another site may be a generation ahead of this one.
+      unlistedChainsEnd = site.generations.current() + 1 + ChargeRecord.WINDOW;
+    }
   }
 
   private void order(RefundCall call, long generation, boolean isBinding) {
@@ -322,6 +347,7 @@ public final class Refunds implements Component {
   public void beginEntry() {
     payer.endForMissingStewards();
     promises.advance();
+    dateUnlistedChains();
     if (!open.isEmpty()) {
       open.values().stream()
           .takeWhile(call -> call.isOverdue(site.nowMillis))
@@ -398,12 +424,15 @@ public final class Refunds implements Component {
   @Override
   public RefundsState save() {
     return RefundsState.newBuilder()
+        .setUnlistedChainsEnd(unlistedChainsEnd)
         .addAllCalls(open.values().stream().map(RefundCall::save).toList())
         .build();
   }
 
   @Override
   public void load(ByteString saved) throws InvalidProtocolBufferException {
-    RefundsState.parseFrom(saved).getCallsList().forEach(each -> add(RefundCall.load(each)));
+    RefundsState state = RefundsState.parseFrom(saved);
+    unlistedChainsEnd = state.getUnlistedChainsEnd();
+    state.getCallsList().forEach(each -> add(RefundCall.load(each)));
   }
 }

@@ -173,6 +173,7 @@ public final class MessageCodec {
       case Message.RefundMarker m -> m.encode(begin(RARE, m).tag(57));
       case Message.RefundedInAll m -> m.encode(begin(RARE, m).tag(48));
       case Message.BindingRefund m -> m.order().encode(begin(RARE, m).tag(49));
+      case Message.RefundPoll m -> m.poll().encode(begin(RARE, m).tag(47));
       case Message.Prolong m -> m.encode(out.tag(RARE).tag(58));
       case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.rises()).count(m.falls());
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
@@ -340,6 +341,7 @@ public final class MessageCodec {
       case 44 -> new Renew(in.count(), in.count());
       case 45 -> new Renewed(in.count());
       case 46 -> new Message.MaySell(named(account), in.count());
+      case 47 -> new Message.RefundPoll(Poll.decode(named(account), in));
       case 48 -> Message.RefundedInAll.decode(named(account), in);
       case 49 -> new Message.BindingRefund(Message.RefundCharge.decode(named(account), in));
       case 50 -> Message.RefundCharge.decode(named(account), in);

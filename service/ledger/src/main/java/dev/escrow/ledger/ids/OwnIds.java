@@ -227,9 +227,9 @@ public final class OwnIds {
   }
 
   /** See {@link RequestIds#unsettledChargesOf}. */
-  List<ChargeRecord> unsettledChargesOf(RefundCharge order) {
-    int slot = site.topology.slotOf(order.account());
-    return refundable(order.account(), order.id(), order.generation()).stream()
+  List<ChargeRecord> unsettledChargesOf(Key account, Key id, long generation) {
+    int slot = site.topology.slotOf(account);
+    return refundable(account, id, generation).stream()
         .filter(each -> each.generation() > site.generations.settled(slot))
         .map(each -> site.chargeStreams.recordAt(slot, each.position()))
         .toList();

@@ -225,9 +225,11 @@ public final class RequestIds implements Component {
     return own.refund(order, room);
   }
 
-  /** This site's charges that the order refunds, of those that other sites may have no copy of. */
-  public List<ChargeRecord> unsettledChargesOf(Message.RefundCharge order) {
-    return own.unsettledChargesOf(order);
+  /**
+   * This site's charges that a refund in that generation applies to, if others may have no copy.
+   */
+  public List<ChargeRecord> unsettledChargesOf(Key account, Key id, long generation) {
+    return own.unsettledChargesOf(account, id, generation);
   }
 
   /**

@@ -779,6 +779,14 @@ public sealed interface Message {
     }
   }
 
+  /** From version 14, a poll by whose replies the steward will order a refund. */
+  record RefundPoll(Poll poll) implements About {
+    @Override
+    public Key account() {
+      return poll.account();
+    }
+  }
+
   /** The lookup with that poll is about to show this charge, which must then outlive its payer. */
   record Keep(long number, ChargeRecord charge) implements Rare {
     /** The number of one that goes ahead of the charge's refund instead. */

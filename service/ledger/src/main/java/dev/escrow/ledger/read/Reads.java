@@ -24,6 +24,7 @@ import dev.escrow.ledger.model.Message.LostIds;
 import dev.escrow.ledger.model.Message.Poll;
 import dev.escrow.ledger.model.Message.Polled;
 import dev.escrow.ledger.model.Message.Polled.Cost;
+import dev.escrow.ledger.model.Message.RefundPoll;
 import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -173,7 +174,10 @@ public final class Reads implements Component {
           .ifPresent(read::onLinked);
     }
     add(read);
-    site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
+    boolean isForRefund =
+        request instanceof Request.Refund && site.upgrade.active() >= ProtocolVersion.FOURTH;
+    var poll = new Poll(request.account(), read.number, id);
+    site.sendToAll(read.awaitedSites, isForRefund ? new RefundPoll(poll) : poll);
   }
 
   private void add(Read read) {

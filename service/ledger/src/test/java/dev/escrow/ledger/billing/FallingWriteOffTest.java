@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,7 +23,7 @@ class FallingWriteOffTest {
   private static final Request JOB = new Request.Redeem(ACME, Sites.own("job"), 4);
   private static final Request REFUND = new Request.Refund(ACME, Sites.own("job"), 4);
 
-  private final Sites sites = new Sites(2, 50, new NoLoans());
+  private Sites sites = new Sites(2, 50, new NoLoans());
 
   @Test
   void theFeedTellsWhenASurvivorPaysARefundThatWasWrittenOff() {
@@ -59,9 +60,24 @@ class FallingWriteOffTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void norIfItsPayerIsLostBeforeTheOrderArrives() {
     orderARefundAtTheSteward();
+    fenceEast();
+
+    assertThat(heldAfterAFullCredit()).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norIfOnlyASiteThatDoesNotReadThePayersStreamHearsOfTheRefund() {
+    sites = new Sites(4, 50, new NoLoans());
+    chargeAtEast();
+    Topology topology = sites.ledger(EAST).topology();
+    int bystander =
+        Integer.numberOfTrailingZeros(
+            ~(topology.readersOf(topology.slotOf(ACME), EAST) | 1 << EAST));
+    sites.send(EAST, REFUND);
+    sites.deliverMessages(EAST, bystander, Lane.BULK, Integer.MAX_VALUE);
     fenceEast();
 
     assertThat(KnownBug.showsAs(24L, heldAfterAFullCredit())).isEqualTo(20);
