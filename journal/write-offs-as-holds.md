@@ -1,6 +1,6 @@
 # A write-off is like an open hold
 
-Status: current. It replaces the second half of [crediting by the archive](crediting-by-the-archive.md#lots).
+Status: current, but the counter of lost units is now [kept for each lot](bug-purchase-hides-behind-a-write-off.md). It replaces the second half of [crediting by the archive](crediting-by-the-archive.md#lots).
 
 **Who found it.** A reviewer's model, and then a script on real processes.
 

@@ -7,6 +7,7 @@ import java.time.Duration;
  * A purchase that expires.
  *
  * @param units what is left of it
+ * @param lost how many of those are written off, and so are gone unless they are credited
  * @param purchaseMillis the time of its event
  * @param asOfMillis the account's debits from before this time have been taken off
  * @param boughtMillis debits from this time on use it up. It is the time of its event, unless the
@@ -18,6 +19,7 @@ record Lot(
     String ref,
     long expiresMillis,
     long units,
+    long lost,
     long purchaseMillis,
     long asOfMillis,
     long boughtMillis,
@@ -44,12 +46,19 @@ record Lot(
     return EXPIRY_PREFIX + ref;
   }
 
-  Lot less(long used) {
-    return with(Math.max(0, units - used));
+  long spendable() {
+    return units - lost;
   }
 
-  Lot with(long left) {
+  Lot with(long left, long lostOfThem) {
     return new Lot(
-        ref, expiresMillis, left, purchaseMillis, asOfMillis, boughtMillis, usableMillis);
+        ref,
+        expiresMillis,
+        left,
+        lostOfThem,
+        purchaseMillis,
+        asOfMillis,
+        boughtMillis,
+        usableMillis);
   }
 }

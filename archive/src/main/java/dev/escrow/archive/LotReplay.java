@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.escrow.api.Event;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what is left of an account's lots, from its events in order of time.
@@ -23,7 +23,9 @@ import java.util.regex.Pattern;
  * that were spent after they expired are not taken again from a later purchase, nor are those that
  * a slow clock shows as spent before they were bought.
  *
- * <p>A write-off takes nothing from the lots. It is counted in their {@link LotLosses}.
+ * <p>A write-off takes nothing from the lots. It marks as {@link Lot#lost} the units that a debit
+ * would have taken then. If a later debit uses those, the mark moves on to the units that it would
+ * have used instead. So the spendable units are right if no credit comes, and all are if one does.
  */
 final class LotReplay {
   private static final Pattern EXPIRY_ID =
@@ -37,7 +39,14 @@ final class LotReplay {
     static final Standing EMPTY = new Standing(List.of(), LotLosses.NONE);
 
     List<Lot> spendable() {
-      return losses.takeOff(lots);
+      return lots.stream()
+          .filter(lot -> lot.spendable() > 0)
+          .map(lot -> lot.with(lot.spendable(), 0))
+          .toList();
+    }
+
+    boolean awaitsACredit() {
+      return lots.stream().anyMatch(lot -> lot.lost() > 0);
     }
 
     List<Lot> dueBy(long millis) {
@@ -67,6 +76,7 @@ final class LotReplay {
 
   private long neededSinceMillis;
   private long openUnits;
+  private long lostUnits;
   private long balance;
   private LotLosses losses;
 
@@ -93,7 +103,7 @@ final class LotReplay {
       if (units == null) {
         await(lot);
       } else {
-        keep(lot.with(units));
+        keep(lot.with(units, from.lost().getOrDefault(lot.name(), 0L)));
       }
     }
     backdated.putAll(from.backdated());
@@ -123,6 +133,8 @@ final class LotReplay {
         .filter(lot -> !unbought.containsKey(lot.name()))
         .forEach(lot -> shares.put(lot.name(), 0L));
     open.forEach(lot -> shares.put(lot.name(), lot.units()));
+    Map<String, Long> lost = new TreeMap<>();
+    open.stream().filter(lot -> lot.lost() > 0).forEach(lot -> lost.put(lot.name(), lot.lost()));
     List<String> seen = List.copyOf(sites);
     return new ReplayCheckpoint(
         observedMillis,
@@ -131,6 +143,7 @@ final class LotReplay {
         balance,
         losses,
         shares,
+        lost,
         backdated,
         inflows.unitsByMillis(),
         seen,
@@ -191,10 +204,22 @@ final class LotReplay {
     } else if (isSpending(event)) {
       spend(event);
     } else if (millis >= premises.lossesAsOfMillis()) {
-      losses = losses.after(event, premises.unheard());
+      followLosses(event);
     }
-    use(openUnits - losses.inLots() - Math.max(0, balance), _ -> true);
-    losses = losses.within(openUnits);
+    use(openUnits - lostUnits - Math.max(0, balance), _ -> true);
+  }
+
+  /** A partial credit frees the last units to expire, so that none expires too early. */
+  private void followLosses(Event event) {
+    losses = losses.after(event, premises.unheard());
+    if (event.type() == Event.Type.WRITE_OFF) {
+      var _ = markLost(event.units(), _ -> true);
+    }
+    for (Lot lot = open.isEmpty() ? null : open.last();
+        lot != null && lostUnits > losses.uncredited();
+        lot = open.lower(lot)) {
+      replace(lot, lot.units(), Math.max(0, lot.lost() - (lostUnits - losses.uncredited())));
+    }
   }
 
   private void buy(String name) {
@@ -239,7 +264,7 @@ final class LotReplay {
   private long unitsFromBefore(long millis) {
     neededSinceMillis = Math.min(neededSinceMillis, millis);
     long ahead = backdated.values().stream().mapToLong(Long::longValue).sum();
-    return balance + losses.inLots() - ahead - inflows.leftSince(millis);
+    return balance + lostUnits - ahead - inflows.leftSince(millis);
   }
 
   /**
@@ -254,10 +279,10 @@ final class LotReplay {
     boolean isPlain = withdrawal.id().lastIndexOf(':') < Lot.EXPIRY_PREFIX.length();
     if (isPlain) {
       sites.add(withdrawal.site());
-      losses.takeOff(open).stream()
-          .filter(lot -> lot.expiryId().equals(withdrawal.id()))
+      open.stream()
+          .filter(lot -> lot.spendable() > 0 && lot.expiryId().equals(withdrawal.id()))
           .findFirst()
-          .ifPresent(ended -> use(ended.units(), lot -> lot.name().equals(ended.name())));
+          .ifPresent(ended -> use(ended.spendable(), lot -> lot.name().equals(ended.name())));
     }
     if (!isPlain || times.isStamped(withdrawal)) {
       use(openUnits - rest, _ -> true);
@@ -266,7 +291,7 @@ final class LotReplay {
 
   Standing standingAt(long millis) {
     openBackdatedBefore(millis);
-    return new Standing(List.copyOf(open), losses.within(openUnits));
+    return new Standing(List.copyOf(open), losses);
   }
 
   /** See {@link Lots#allowFor}. Any other lot has been opened by its own event. */
@@ -282,22 +307,48 @@ final class LotReplay {
   }
 
   private void use(long units, Predicate<Lot> usable) {
-    Iterator<Lot> lots = open.iterator();
-    for (long wanted = units; wanted > 0 && lots.hasNext(); ) {
-      Lot lot = lots.next();
+    long lostBefore = lostUnits;
+    long wanted = units;
+    for (Lot lot = soonest(); lot != null && wanted > 0; lot = open.higher(lot)) {
       if (usable.test(lot)) {
-        lots.remove();
-        openUnits -= lot.units();
-        keep(lot.less(wanted));
+        long left = Math.max(0, lot.units() - wanted);
         wanted -= lot.units();
+        replace(lot, left, Math.min(lot.lost(), left));
       }
     }
+    // What finds no such lot may have been paid with expired units.
+    var _ = markLost(markLost(lostBefore - lostUnits, usable), _ -> true);
+  }
+
+  /** Returns how many of those units the lots did not have. */
+  private long markLost(long units, Predicate<Lot> usable) {
+    long wanted = units;
+    for (Lot lot = soonest(); lot != null && wanted > 0; lot = open.higher(lot)) {
+      if (usable.test(lot)) {
+        long more = Math.min(wanted, lot.spendable());
+        wanted -= more;
+        replace(lot, lot.units(), lot.lost() + more);
+      }
+    }
+    return wanted;
+  }
+
+  private @Nullable Lot soonest() {
+    return open.isEmpty() ? null : open.first();
+  }
+
+  private void replace(Lot lot, long units, long lost) {
+    open.remove(lot);
+    openUnits -= lot.units();
+    lostUnits -= lot.lost();
+    keep(lot.with(units, lost));
   }
 
   private void keep(Lot lot) {
     if (lot.units() > 0) {
       open.add(lot);
       openUnits += lot.units();
+      lostUnits += lot.lost();
     }
   }
 }

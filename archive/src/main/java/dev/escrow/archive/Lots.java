@@ -40,7 +40,7 @@ final class Lots {
     long boughtMillis = purchase.time().toEpochMilli();
     database.update(
         """
-        INSERT INTO lots SELECT ?1, ?2, ?3, ?4, NULL, ?5, ?3 WHERE NOT EXISTS
+        INSERT INTO lots SELECT ?1, ?2, ?3, ?4, NULL, ?5, ?3, 0 WHERE NOT EXISTS
           (SELECT * FROM lots WHERE account = ?1 AND ref = ?2 AND abs(bought_ms - ?5) < ?6)
         """,
         purchase.account(),
@@ -94,7 +94,7 @@ final class Lots {
     Map<String, Standing> standings = standingsAt(accounts, Long.MAX_VALUE);
     standings.forEach(
         (account, standing) -> {
-          if (standing.losses().inLots() > 0 && standing.dueBy(millis).isEmpty()) {
+          if (standing.awaitsACredit() && standing.dueBy(millis).isEmpty()) {
             database.update(
                 "UPDATE lots SET due_ms = ? WHERE account = ? AND expires_ms <= ?",
                 AFTER_A_CREDIT,
@@ -204,10 +204,10 @@ final class Lots {
     DebitTimes times = all.since(lots.stream().mapToLong(Lot::expiresMillis).min().orElseThrow());
     return database
         .list(
-            "SELECT uncredited, in_lots, heard, as_of_ms, unheard FROM lot_losses WHERE account = ?",
+            "SELECT uncredited, heard, as_of_ms, unheard FROM lot_losses WHERE account = ?",
             row -> {
-              var losses = new LotLosses(row.getLong(1), row.getLong(2), row.getLong(3));
-              return new LotPremises(lots, losses, row.getLong(4), row.getLong(5), hasGaps, times);
+              var losses = new LotLosses(row.getLong(1), row.getLong(2));
+              return new LotPremises(lots, losses, row.getLong(3), row.getLong(4), hasGaps, times);
             },
             account)
         .stream()
@@ -219,7 +219,7 @@ final class Lots {
   List<Lot> storedOf(String account) {
     return database.list(
         """
-        SELECT ref, expires_ms, units, bought_ms, coalesce(as_of_ms, first_ms) AS since, first_ms, last_ms
+        SELECT ref, expires_ms, units, lost, bought_ms, coalesce(as_of_ms, first_ms) AS since, first_ms, last_ms
         FROM lot_lives WHERE account = ? ORDER BY since
         """,
         row ->
@@ -230,7 +230,8 @@ final class Lots {
                 row.getLong(4),
                 row.getLong(5),
                 row.getLong(6),
-                row.getLong(7)),
+                row.getLong(7),
+                row.getLong(8)),
         account);
   }
 
@@ -247,15 +248,16 @@ final class Lots {
   private void storeLots(String account, List<Lot> left, long untilMillis) {
     database.update(
         """
-        UPDATE lots SET units = 0, as_of_ms = max(coalesce(as_of_ms, 0), ?2) WHERE account = ?1
+        UPDATE lots SET units = 0, lost = 0, as_of_ms = max(coalesce(as_of_ms, 0), ?2) WHERE account = ?1
         AND (ref, bought_ms) IN (SELECT ref, bought_ms FROM lot_lives WHERE account = ?1 AND first_ms < ?2)
         """,
         account,
         untilMillis);
     for (Lot lot : left) {
       database.update(
-          "UPDATE lots SET units = ? WHERE account = ? AND ref = ? AND bought_ms = ?",
+          "UPDATE lots SET units = ?, lost = ? WHERE account = ? AND ref = ? AND bought_ms = ?",
           lot.units(),
+          lot.lost(),
           account,
           lot.ref(),
           lot.purchaseMillis());
@@ -267,18 +269,17 @@ final class Lots {
     if (!losses.equals(LotLosses.NONE) || hasLosses(account)) {
       database.update(
           """
-          INSERT INTO lot_losses VALUES (?1, ?2, ?3, ?4, ?5, 0) ON CONFLICT DO UPDATE
-          SET uncredited = ?2, in_lots = ?3, heard = ?4, as_of_ms = max(as_of_ms, ?5)
+          INSERT INTO lot_losses VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT DO UPDATE
+          SET uncredited = ?2, heard = ?3, as_of_ms = max(as_of_ms, ?4)
           """,
           account,
           losses.uncredited(),
-          losses.inLots(),
           losses.heard(),
           untilMillis);
       database.update(
           """
           DELETE FROM lot_losses WHERE account = ?1
-          AND (in_lots = 0 AND heard >= unheard OR NOT EXISTS (SELECT * FROM lots WHERE account = ?1))
+          AND NOT EXISTS (SELECT * FROM lots WHERE account = ?1 AND (lost > 0 OR heard < unheard))
           """,
           account);
     }
@@ -292,7 +293,7 @@ final class Lots {
   void allowForUnheard(String account, long units, long millis) {
     database.update(
         """
-        INSERT INTO lot_losses SELECT ?1, 0, 0, 0, 0, ?2
+        INSERT INTO lot_losses SELECT ?1, 0, 0, 0, ?2
         WHERE ?2 > 0 AND EXISTS (SELECT * FROM lots WHERE account = ?1 AND bought_ms <= ?3)
         ON CONFLICT DO UPDATE SET unheard = unheard + ?2
         """,
@@ -344,7 +345,10 @@ final class Lots {
    */
   void allowForLostDebits(String account, long units) {
     database.update(
-        "UPDATE lots SET units = max(0, units - ?) WHERE account = ? AND bought_ms <= (SELECT max(until_ms) FROM gaps)",
+        """
+        UPDATE lots SET units = max(0, units - ?1), lost = min(lost, max(0, units - ?1))
+        WHERE account = ?2 AND bought_ms <= (SELECT max(until_ms) FROM gaps)
+        """,
         Math.max(0, units),
         account);
   }

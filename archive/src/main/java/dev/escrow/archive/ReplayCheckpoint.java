@@ -11,6 +11,7 @@ import java.util.TreeMap;
  *
  * @param premises a digest of all else that this state follows from
  * @param lots by name, what is left of each lot that the replay has opened
+ * @param lost the same for its {@link Lot#lost}, unless that is 0
  * @param sites those whose debits it has had
  * @param lastDatedMillis the latest of those debits' {@link DebitTimes#datedMillis}
  */
@@ -21,6 +22,7 @@ record ReplayCheckpoint(
     long balance,
     LotLosses losses,
     Map<String, Long> lots,
+    Map<String, Long> lost,
     Map<String, Long> backdated,
     Map<Long, Long> inflows,
     List<String> sites,
@@ -29,9 +31,10 @@ record ReplayCheckpoint(
     var out = new Encoder();
     out.anySigned(observedMillis).anySigned(untilMillis).word(premises);
     out.anySigned(balance).anySigned(lastDatedMillis);
-    out.anySigned(losses.uncredited()).anySigned(losses.inLots()).anySigned(losses.heard());
-    out.all(lots.entrySet(), lot -> out.text(lot.getKey()).anySigned(lot.getValue()));
-    out.all(backdated.entrySet(), lot -> out.text(lot.getKey()).anySigned(lot.getValue()));
+    out.anySigned(losses.uncredited()).anySigned(losses.heard());
+    for (Map<String, Long> byLot : List.of(lots, lost, backdated)) {
+      out.all(byLot.entrySet(), lot -> out.text(lot.getKey()).anySigned(lot.getValue()));
+    }
     out.all(inflows.entrySet(), gain -> out.anySigned(gain.getKey()).anySigned(gain.getValue()));
     return out.all(sites, out::text).take();
   }
@@ -43,11 +46,10 @@ record ReplayCheckpoint(
     long premises = in.word();
     long balance = in.anySigned();
     long lastDatedMillis = in.anySigned();
-    var losses = new LotLosses(in.anySigned(), in.anySigned(), in.anySigned());
-    Map<String, Long> lots = new TreeMap<>();
-    in.repeat(() -> lots.put(in.text(), in.anySigned()));
-    Map<String, Long> backdated = new TreeMap<>();
-    in.repeat(() -> backdated.put(in.text(), in.anySigned()));
+    var losses = new LotLosses(in.anySigned(), in.anySigned());
+    Map<String, Long> lots = unitsByLot(in);
+    Map<String, Long> lost = unitsByLot(in);
+    Map<String, Long> backdated = unitsByLot(in);
     Map<Long, Long> inflows = new TreeMap<>();
     in.repeat(() -> inflows.put(in.anySigned(), in.anySigned()));
     return new ReplayCheckpoint(
@@ -57,9 +59,16 @@ record ReplayCheckpoint(
         balance,
         losses,
         lots,
+        lost,
         backdated,
         inflows,
         in.all(in::text),
         lastDatedMillis);
+  }
+
+  private static Map<String, Long> unitsByLot(Decoder in) {
+    Map<String, Long> units = new TreeMap<>();
+    in.repeat(() -> units.put(in.text(), in.anySigned()));
+    return units;
   }
 }

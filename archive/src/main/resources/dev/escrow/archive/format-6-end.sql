@@ -4,23 +4,23 @@
 DELETE FROM lot_checkpoints;
 
 -- Format 5 moved written-off units out of their lots.
-INSERT INTO lots SELECT account, ref, expires_ms, units, as_of_ms, bought_ms, expires_ms FROM old_lots;
+INSERT INTO lots SELECT account, ref, expires_ms, units, as_of_ms, bought_ms, expires_ms, 0 FROM old_lots;
 
 INSERT INTO lots
-SELECT account, ref, expires_ms, units, as_of_ms, bought_ms, expires_ms FROM written_off_lots WHERE true
-ON CONFLICT DO UPDATE SET units = units + excluded.units;
+SELECT account, ref, expires_ms, units, as_of_ms, bought_ms, expires_ms, units FROM written_off_lots WHERE true
+ON CONFLICT DO UPDATE SET units = units + excluded.units, lost = excluded.lost;
 
 -- It kept no sum of credits, so every write-off counts as uncredited. An expiry may then take too
 -- little, but never too much.
 INSERT INTO lot_losses
 SELECT account,
   max(sum(units), (SELECT coalesce(sum(written_off), 0) FROM site_sums WHERE account = own.account)),
-  sum(units), 0, max(as_of_ms), 0
+  0, max(as_of_ms), 0
 FROM written_off_lots AS own GROUP BY account;
 
 -- Unheard spending bears on the lots only if its adjustment has yet to be replayed.
 INSERT INTO lot_losses
-SELECT account, 0, 0, 0, 0, units FROM old_unheard AS own
+SELECT account, 0, 0, 0, units FROM old_unheard AS own
 WHERE units > 0 AND (SELECT max(until_ms) FROM doubts WHERE account = own.account)
   >= (SELECT min(coalesce(as_of_ms, bought_ms)) FROM lots WHERE account = own.account)
 ON CONFLICT DO UPDATE SET unheard = excluded.unheard;

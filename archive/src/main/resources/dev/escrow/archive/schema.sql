@@ -116,6 +116,7 @@ CREATE TABLE IF NOT EXISTS lots (
   as_of_ms INTEGER, -- NULL until debits have been taken off.
   bought_ms INTEGER NOT NULL,
   due_ms INTEGER NOT NULL, -- Its expiry, or later if it waits for holds or for a credit.
+  lost INTEGER NOT NULL, -- So many of its units are gone unless a write-off is credited.
   PRIMARY KEY (account, ref, bought_ms)
 ) STRICT, WITHOUT ROWID;
 
@@ -236,6 +237,13 @@ CREATE TABLE IF NOT EXISTS unheard (
   written_off INTEGER NOT NULL -- Its write-offs when it was last compared with the cluster.
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE IF NOT EXISTS heard (
+  account TEXT NOT NULL, -- Rows are written only once several sites have gaps.
+  site TEXT NOT NULL, -- It is lost, and its feed has no earlier gap.
+  spent INTEGER NOT NULL, -- What the cluster counts of its spending.
+  PRIMARY KEY (account, site)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS openings (
   account TEXT PRIMARY KEY -- Its totals.purchased may lack what it spent before a migration.
 ) STRICT, WITHOUT ROWID;
@@ -247,9 +255,8 @@ CREATE TABLE IF NOT EXISTS openings_listed (
 CREATE TABLE IF NOT EXISTS lot_losses (
   account TEXT PRIMARY KEY,
   uncredited INTEGER NOT NULL, -- What has not come back of its write-offs.
-  in_lots INTEGER NOT NULL, -- So many of its lots' units are gone unless that is credited.
-  heard INTEGER NOT NULL, -- How much of unheard these two allow for.
-  as_of_ms INTEGER NOT NULL, -- Those three are by the events before this time.
+  heard INTEGER NOT NULL, -- How much of unheard that and its lots allow for.
+  as_of_ms INTEGER NOT NULL, -- Those two are by the events before this time.
   unheard INTEGER NOT NULL -- So much of its adjustments stands for spending that was written off too.
 ) STRICT, WITHOUT ROWID;
 

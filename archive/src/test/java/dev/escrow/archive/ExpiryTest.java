@@ -101,18 +101,42 @@ class ExpiryTest {
     assertThatItEndsWith(1_000);
   }
 
+  /** Nothing expires after a write-off until the account has been compared with the cluster. */
+  private void writeOff(long units) {
+    acme.add(Event.Type.WRITE_OFF, "", units);
+    catchUp();
+    archive.change(tables -> tables.coverage().markReconciled(FakeAccount.NAME));
+  }
+
+  /** See journal/bug-purchase-hides-behind-a-write-off.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aPurchaseFromAfterAWriteOffExpiresWhole() {
     expire();
     acme.buyUntil(1_000_000, "yearly", 3_000);
-    acme.add(Event.Type.WRITE_OFF, "", 997);
+    writeOff(997);
     acme.buyUntil(100_000, "later", 300);
     acme.feed.throughMillis += 100_000;
 
     expire();
 
-    assertThat(KnownBug.showsAs(2_303L, acme.remaining())).isEqualTo(2_003);
+    assertThat(acme.remaining()).isEqualTo(2_003);
+  }
+
+  /** The job is booked on the written-off lot, but without a credit the later one has paid. */
+  @Test
+  void butAJobAfterTheWriteOffHasUsedIt() {
+    expire();
+    acme.buyUntil(50_000, "lost", 300);
+    acme.buyUntil(1_000_000, "yearly", 300);
+    acme.add(PURCHASE, "lasting", 1_000);
+    writeOff(300);
+    acme.buyUntil(100_000, "later", 300);
+    acme.add(REDEMPTION, "job", 200);
+    acme.feed.throughMillis += 100_000;
+
+    expire();
+
+    assertThat(acme.remaining()).isEqualTo(1_300);
   }
 
   @Test
