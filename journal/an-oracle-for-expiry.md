@@ -4,11 +4,11 @@ Status: current.
 
 **The problem.** Testers found nine wrong balances in expiry and credits, some with no fault, though a property test had played thousands of histories. That test compares `LotReplay` with `WholeReplay`, which calls `LotReplay`. So it proves only that checkpoints change nothing. It never ran the expirer, and its events had no witnesses and no reused IDs.
 
-**The decision.** `ExpiryOracle` is told of an account's calls by their true times, and sees no event. It gives the lasting units L that must be left once everything has expired. `MoneyStoriesTest` has real archives, the real expirer's steps, the reconciler's booking and `LostSpending` work on five fake sites. Its stories have witnesses, dated holds, retries with other units, IDs that are used again after 40 days, and a customer's call before any of the expirer's. A seed's bits add wrong clocks, gaps, a retirement with two fences, and a second archiver.
+**The decision.** `ExpiryOracle` is told of an account's calls by their true times, and sees no event. It gives the lasting units L that must be left once everything has expired. `MoneyStoriesTest` has real archives, the real expirer's steps, the reconciler's booking and `LostSpending` work on five fake sites. Its stories have witnesses, dated holds, retries with other units, IDs that are used again after 40 days, and a customer's call before any of the expirer's. A seed's bits add wrong clocks, gaps, a retirement with two fences, a second archiver, [a migration by an earlier release, and gaps in the midst of a cut](spending-by-site.md).
 
 - Under every fault, at least L remain.
 - With right clocks, and no duplicate, lost event or uncredited write-off, at most L remain, plus what was captured of holds that were open as units came or expired.
-- A credit leaves out exactly the lost sites' unpaid spending. Lost events excuse an account only if it had retries, or its write-off's own event was lost as well.
+- A credit leaves out exactly the lost sites' unpaid spending. Lost events excuse an account only if it had retries, or if a lost site's own feed had a gap and further events were lost at a fence.
 
 **What it found.** On release 1.1.0, five of the six seeds that CI plays failed. Seed 0, which has no fault, had 1 short account and 13 with too much, of 100. Seed 4 had short, unexpired and miscredited ones.
 After the planned fixes it found three things that no tester had:

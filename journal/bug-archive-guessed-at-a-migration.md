@@ -15,6 +15,6 @@
 | An opening credit of 1,400 and a redemption of 500 | Invoices would bill the 500 again |
 | A credit of 1,400 with 500 `refunded` | A reader that follows the table of events adds the 1,400 |
 
-**What is left.** The feeds of a cluster that an earlier release migrated have no such event, so its archiver still depends on its first comparison.
+**What is left.** The feeds of a cluster that an earlier release migrated have no such event, so its archiver depended on its first comparison. [Each site's own figure](spending-by-site.md) now stands in for that, unless the account's first steward is the site that was lost.
 
 **Test.** `CreditsTest.norIsItIfTheFenceComesBeforeTheComparison`, its twin `lostSpendingAfterAMigrationIsStillTakenOffTheLot`, and `LedgerImportTest`.

@@ -14,6 +14,6 @@
 | Clamp the sum at 0 | The same restated write-off |
 | Have the steward's sums state the write-off | This was the plan. It changes a message between nodes, so it would have waited for protocol version 14. The totals in `write_off` events give the same figure under version 13, unless that very event is lost |
 
-**What is left.** A gap that is first compared together with a fence still hides as much spending as it has lost. So does an older gap, if the event of the new write-off is lost as well. Both favour the account. A sum that release 1.1.0 has already netted cannot be taken apart.
+**What is left.** A gap that was first compared together with a fence still hid spending, until [each site was compared by itself](bug-gap-beside-a-fence.md). A sum that release 1.1.0 has already netted cannot be taken apart.
 
 **Test.** `CreditsTest.anOlderGapHidesNoSpending`, and [the stories](an-oracle-for-expiry.md).

@@ -18,7 +18,7 @@
 Going by that time alone was wrong: a late hold can reserve expired units when there are no others, and after a top-up the expiry then took the top-up's. So a capture is never booked on units that came after its hold, as long as expired ones can stand for them.
 
 **What is left.** The archiver learns a hold's time only from its capture. So an account that always has some units in holds keeps that many expired ones until its holds free them. A hold has no time if it was made under version 11, or before its site had heard of any expiry.
-A cure needs the times of an account's open holds. Those lie in timers on disk, in the order of their deadlines, so it takes a scan or new state in the ledger. Neither was tried.
+A cure needs the times of an account's open holds. Those lie in timers on disk, in the order of their deadlines, so it takes a scan or new state in the ledger. [The expirer's half has been tried.](what-expiry-cannot-know.md#holds-from-after-the-expiry)
 
 **Cost.** An account whose expired units are held costs one balance every few seconds. Once any purchase has had an expiry, each capture and extension reads its hold's timer, which can make the node's thread wait for the disk. That was not measured. A plain redemption's path is unchanged.
 

@@ -121,7 +121,9 @@ public final class FeedMessages {
           .addPartsBuilder()
           .setPurchased(part.purchased())
           .setRemaining(part.remaining())
-          .setStewards(part.isStewards());
+          .setStewards(part.isStewards())
+          .putAllSpent(part.spent())
+          .setUnfrozen(part.wasUnfrozen());
     }
     return response.build();
   }
@@ -133,7 +135,12 @@ public final class FeedMessages {
         response.getPartsList().stream()
             .map(
                 part ->
-                    new FeedSums.Part(part.getPurchased(), part.getRemaining(), part.getStewards()))
+                    new FeedSums.Part(
+                        part.getPurchased(),
+                        part.getRemaining(),
+                        part.getStewards(),
+                        part.getSpentMap(),
+                        part.getUnfrozen()))
             .toList());
   }
 

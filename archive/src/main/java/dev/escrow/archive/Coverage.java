@@ -1,5 +1,7 @@
 package dev.escrow.archive;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.escrow.api.Event;
@@ -228,6 +230,10 @@ record Coverage(Database database) {
     return cursors;
   }
 
+  List<String> copiedFeeds() {
+    return database.list("SELECT site FROM sites WHERE state = 'copied'", row -> row.getString(1));
+  }
+
   boolean isFenced(String site) {
     return database.number("SELECT state = 'fenced' FROM sites WHERE site = ?", site) != 0;
   }
@@ -309,6 +315,14 @@ record Coverage(Database database) {
 
   long gaps() {
     return database.number("SELECT count(*) FROM gaps");
+  }
+
+  /** By site, how many gaps its feed of that part has, if it has any. A fence leaves one. */
+  Map<String, Long> gapsBySite(int part) {
+    return allGaps().stream()
+        .map(gap -> FeedName.parse(gap.feed))
+        .filter(feed -> feed.part() == part)
+        .collect(groupingBy(FeedName::site, counting()));
   }
 
   /**

@@ -128,12 +128,25 @@ public final class LostSpending implements AutoCloseable {
   }
 
   /**
-   * The part of the account's write-off that was spent on jobs for which it has not paid elsewhere.
+   * By account, the part of its write-off that was spent on jobs for which it has not paid
+   * elsewhere. An account that has none is left out.
    */
-  public long spentOf(String account, long writtenOff) {
+  public Map<String, Long> spentOf(Map<String, Long> writtenOff) {
     WriteOffs writeOffs = tables.writeOffs();
-    long spent = writeOffs.unheardOf(account).spentOf(writtenOff, writeOffs.writtenOff(account));
-    return spent <= 0 ? 0 : Math.clamp(unpaidOf(account, spent), 0, writtenOff);
+    Map<String, Long> least = new SiteSpending(tables).leastUnheardOf(writtenOff.keySet());
+    Map<String, Long> byAccount = new TreeMap<>();
+    writtenOff.forEach(
+        (account, units) -> {
+          long spent =
+              Math.max(
+                  least.getOrDefault(account, 0L),
+                  writeOffs.unheardOf(account).spentOf(units, writeOffs.writtenOff(account)));
+          long unpaid = spent <= 0 ? 0 : Math.clamp(unpaidOf(account, spent), 0, units);
+          if (unpaid > 0) {
+            byAccount.put(account, unpaid);
+          }
+        });
+    return byAccount;
   }
 
   /**

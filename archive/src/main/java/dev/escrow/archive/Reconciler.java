@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.escrow.api.Event;
@@ -45,7 +46,8 @@ final class Reconciler implements Task {
   }
 
   /** An account's figures in the cluster, as of the archive's last event. */
-  private record Figures(String account, String steward, Totals.Sum sum) {}
+  private record Figures(
+      String account, String steward, Totals.Sum sum, Map<String, FeedSums.Part> parts) {}
 
   private final Sources sources;
   private final Archive archive;
@@ -186,7 +188,16 @@ final class Reconciler implements Task {
 
   static void adjustAll(
       Tables tables, List<String> accounts, Map<String, Report> bySite, long position) {
-    for (Figures figures : figuresOf(tables, accounts, bySite, position)) {
+    List<Figures> all = figuresOf(tables, accounts, bySite, position);
+    Map<String, Long> gaps =
+        tables.coverage().gapsBySite(tables.identity().partOf(accounts.getFirst()));
+    var spending = new SiteSpending(tables);
+    List<Figures> unopened =
+        all.stream().filter(figures -> tables.openings().mayLackHistory(figures.account)).toList();
+    if (!unopened.isEmpty()) {
+      spending.bookEarlierSpending(spentAtSitesWithout(gaps, tables, unopened, bySite, position));
+    }
+    for (Figures figures : all) {
       String account = figures.account;
       if (!bySite.values().stream().allMatch(site -> site.freezes.containsKey(account))) {
         continue;
@@ -194,12 +205,40 @@ final class Reconciler implements Task {
       bySite.forEach(
           (site, told) ->
               tables.freezes().mend(account, site, told.freezes.getOrDefault(account, false)));
+      spending.noteHeard(
+          account, figures.steward, requireNonNull(figures.parts.get(figures.steward)), gaps);
       tables.restorePurchases(account, position, figures.sum.purchased());
       long lostCredits = adjust(tables, account, figures.sum, correctLosses(tables, figures));
       if (lostCredits > 0 && !bySite.values().stream().allMatch(Report::nothingExpires)) {
         tables.lots().noteUndated(account, lostCredits);
       }
     }
+  }
+
+  /** By account, the spending of each member that has stated it and has no gap. */
+  private static Map<String, Map<String, Long>> spentAtSitesWithout(
+      Map<String, Long> gaps,
+      Tables tables,
+      List<Figures> all,
+      Map<String, Report> bySite,
+      long position) {
+    List<String> accounts = all.stream().map(Figures::account).toList();
+    Map<String, Map<String, Long>> spent = new HashMap<>();
+    bySite.forEach(
+        (site, told) -> {
+          Map<String, Totals.Sum> later =
+              tables.events().sumsAfter(position, Map.of(site, told.sums.seq()), accounts);
+          for (Figures figures : all) {
+            Long stated = requireNonNull(figures.parts.get(site)).spent().get(site);
+            Totals.Sum more = later.getOrDefault(figures.account, Totals.Sum.ZERO);
+            if (stated != null && !gaps.containsKey(site)) {
+              spent
+                  .computeIfAbsent(figures.account, _ -> new HashMap<>())
+                  .put(site, stated + more.purchased() - more.remaining());
+            }
+          }
+        });
+    return spent;
   }
 
   /**
@@ -222,15 +261,17 @@ final class Reconciler implements Task {
       String account = accounts.get(i);
       Totals.Sum sum = later.getOrDefault(account, Totals.Sum.ZERO);
       List<String> stewards = new ArrayList<>();
+      Map<String, FeedSums.Part> parts = new HashMap<>();
       for (var site : bySite.entrySet()) {
         FeedSums.Part part = site.getValue().sums.parts().get(i);
+        parts.put(site.getKey(), part);
         sum = sum.plus(new Totals.Sum(part.purchased(), part.remaining()));
         if (part.isStewards()) {
           stewards.add(site.getKey());
         }
       }
       if (stewards.size() == 1 && !unsettled.contains(account)) {
-        figures.add(new Figures(account, stewards.getFirst(), sum));
+        figures.add(new Figures(account, stewards.getFirst(), sum, parts));
       }
     }
     return figures;

@@ -11,10 +11,14 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -95,6 +99,28 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
                   .put(dayAndSite[1], usage);
             });
     return days;
+  }
+
+  /** By account and site, all that those accounts have ever been charged, less duplicates. */
+  static void forEachSpending(
+      Tables tables, Set<String> accounts, BiConsumer<String, Map<String, Long>> action) {
+    if (accounts.isEmpty()) {
+      return;
+    }
+    var span = Span.ofAccounts(Collections.min(accounts), Collections.max(accounts));
+    for (Scan range : rowsOf(tables, Long.MIN_VALUE, Long.MAX_VALUE, span).ranges()) {
+      Map<String, Map<String, Long>> spent = new HashMap<>();
+      sumsOf(range, "site || ' ' || account")
+          .forEach(
+              (key, usage) -> {
+                String[] siteAndAccount = key.split(" ", 2);
+                spent
+                    .computeIfAbsent(siteAndAccount[1], _ -> new HashMap<>())
+                    .put(siteAndAccount[0], usage.redeemed + usage.withdrawn);
+              });
+      spent.keySet().retainAll(accounts);
+      spent.forEach(action);
+    }
   }
 
   /** A run that has totals is read from those. */

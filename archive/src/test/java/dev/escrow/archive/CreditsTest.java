@@ -77,7 +77,7 @@ class CreditsTest {
     try (var spending = new LostSpending(folder, Duration.ofMillis(DAY))) {
       assertThat(spending.isCurrent(List.of("west"), List.of(ACME))).isTrue();
       assertThat(spending.knows(ACME)).isTrue();
-      return spending.spentOf(ACME, writtenOff);
+      return spending.spentOf(Map.of(ACME, writtenOff)).getOrDefault(ACME, 0L);
     }
   }
 
@@ -208,6 +208,59 @@ class CreditsTest {
     assertThat(spentOf(1_000 + olderWriteOff)).as("after a later gap").isEqualTo(400);
   }
 
+  private void spendWhileEastDrops() {
+    east.add(1, PURCHASE, ACME, "order", 4_000);
+    copyThrough(0);
+    east.add(2, REDEMPTION, ACME, "dropped", 500);
+    east.trimmed = east.events.size();
+    west.add(3, REDEMPTION, ACME, "reported", 30);
+    west.add(5, REDEMPTION, ACME, "unheard", 400);
+  }
+
+  private long spentAfterWritingOff(long remaining, Map<String, Long> spent) {
+    archive.change(tables -> tables.coverage().noteListed(tables.coverage().gaps()));
+    int fenced = spent.size() - 1;
+    writeOffAt(east, 11, 1_000, new Event.Totals(1_000, 0, fenced));
+    var _ = reconcileWithEast(new FeedSums.Part(4_000, remaining, true, spent, false));
+    archive.commit();
+    return spentOf(1_000);
+  }
+
+  /** See journal/spending-by-site.md. */
+  @Test
+  void norDoesOneThatIsFirstComparedTogetherWithTheFence() {
+    spendWhileEastDrops();
+    fenceWestAt(10);
+
+    assertThat(spentAfterWritingOff(2_470, Map.of("east", 500L, "west", 30L))).isEqualTo(400);
+  }
+
+  @Test
+  void norDoesTheUnreadEndOfAnotherLostSite() {
+    east.add(1, PURCHASE, ACME, "order", 4_000);
+    west.add(5, REDEMPTION, ACME, "unheard", 400);
+    archive.change(tables -> tables.coverage().noteFence("north", 10));
+    fenceWestAt(10);
+
+    assertThat(spentAfterWritingOff(2_500, Map.of("east", 0L, "west", 0L, "north", 500L)))
+        .isEqualTo(400);
+  }
+
+  /** The archive has the same events and figures if west dropped 30 units and all were heard. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norDoesOneInTheLostSitesOwnFeed() {
+    east.add(1, PURCHASE, ACME, "order", 4_000);
+    west.copyTo(archive);
+    west.add(3, REDEMPTION, ACME, "reported and dropped", 430);
+    west.trimmed = west.events.size();
+    west.add(5, REDEMPTION, ACME, "unheard", 400);
+    fenceWestAt(10);
+
+    long spent = spentAfterWritingOff(2_570, Map.of("east", 0L, "west", 430L));
+    assertThat(KnownBug.showsAs(0L, spent)).isEqualTo(400);
+  }
+
   @Test
   void anArchiveIsOfNoUseUntilItHasBeenAdjustedForTheFence() {
     east.add(1, PURCHASE, ACME, "order", 900);
@@ -299,27 +352,46 @@ class CreditsTest {
     assertThat(dueAt(200)).containsExactly(700L);
   }
 
-  /** See journal/what-expiry-cannot-know.md. The archive cannot tell this from the next. */
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void norIsItIfAnEarlierReleaseMadeTheMigration() {
+  /** East is the steward. It has listed the opening balance, but no earlier spending. */
+  private List<Long> dueAfterAMigration(long spentAtEast, long spentAtWest) {
     east.add(1, CREDIT, ACME, "opening-balance", 900);
     east.add(2, PURCHASE, ACME, "lot", 700, Instant.ofEpochMilli(100));
     fenceWestAt(10);
-    reconcile(2_100, 1_600);
-
-    assertThat(KnownBug.showsAs(List.of(200L), dueAt(200))).isEqualTo(List.of(700L));
+    var spent = Map.of("east", spentAtEast, "west", spentAtWest);
+    var _ = reconcileWithEast(new FeedSums.Part(2_100, 1_600, true, spent, false));
+    return dueAt(200);
   }
 
-  /** The same figures, but the lost site had sold and redeemed those 500 units. */
+  /** See journal/spending-by-site.md. */
+  @Test
+  void norIsItIfAnEarlierReleaseMadeTheMigration() {
+    assertThat(dueAfterAMigration(500, 0)).containsExactly(700L);
+  }
+
+  /** The same whole sums, but the lost site had sold and redeemed those 500 units. */
   @Test
   void lostSpendingAfterAMigrationIsStillTakenOffTheLot() {
-    east.add(1, CREDIT, ACME, "opening-balance", 900);
+    assertThat(dueAfterAMigration(0, 500)).containsExactly(200L);
+  }
+
+  @Test
+  void soItIsIfTheEarlierSpendingHasItsEvent() {
+    east.add(1, Event.Type.SPENT_BEFORE, ACME, "opening-balance", 300);
+
+    assertThat(dueAfterAMigration(300, 200)).containsExactly(500L);
+  }
+
+  /** The archive cannot tell this from a steward that sold and redeemed 500 units unread. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void earlierSpendingIsNotTakenOffIfTheLostSiteWasItsSteward() {
+    west.add(1, CREDIT, ACME, "opening-balance", 900);
     east.add(2, PURCHASE, ACME, "lot", 700, Instant.ofEpochMilli(100));
     fenceWestAt(10);
-    reconcile(2_100, 1_600);
+    var spent = Map.of("east", 0L, "west", 500L);
+    var _ = reconcileWithEast(new FeedSums.Part(2_100, 1_600, true, spent, false));
 
-    assertThat(dueAt(200)).containsExactly(200L);
+    assertThat(KnownBug.showsAs(List.of(200L), dueAt(200))).isEqualTo(List.of(700L));
   }
 
   private void writeOffAt(FakeFeed feed, long millis, long units, Event.Totals totals) {
@@ -343,8 +415,11 @@ class CreditsTest {
 
   /** Returns the events that the archive has added of its own. */
   private List<String> reconcileWithEast(long purchased, long remaining) {
+    return reconcileWithEast(new FeedSums.Part(purchased, remaining, true));
+  }
+
+  private List<String> reconcileWithEast(FeedSums.Part part) {
     copyThrough(0);
-    var part = new FeedSums.Part(purchased, remaining, true);
     var sums = new FeedSums(east.events.size(), Set.of("east"), List.of(part));
     var reports = Map.of("east", new Reconciler.Report(sums, Map.of(ACME, false), true));
     archive.change(

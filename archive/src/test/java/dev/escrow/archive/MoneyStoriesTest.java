@@ -93,6 +93,13 @@ class MoneyStoriesTest {
   private final Set<String> withLostEvents = new HashSet<>();
   private final Set<String> withLostDebits = new HashSet<>();
 
+  /** The sites of whose feeds it has lost events. */
+  private final Set<String> sitesWithGaps = new HashSet<>();
+
+  private final Set<String> lostSites = new HashSet<>();
+  private boolean hasLostASiteWithAGap;
+  private boolean isMigrated;
+  private boolean hasGapsInCuts;
   private boolean hasLostWriteOffs;
   private int judgedFromAbove;
   private SplittableRandom random = new SplittableRandom(0);
@@ -112,7 +119,7 @@ class MoneyStoriesTest {
   static IntStream seeds() {
     Integer first = Integer.getInteger("firstSeed");
     return first == null
-        ? IntStream.of(0, 1, 4, 6, 12, 15)
+        ? IntStream.of(0, 1, 4, 6, 12, 15, 20, 36)
         : IntStream.range(first, first + Integer.getInteger("seeds", 1));
   }
 
@@ -124,6 +131,11 @@ class MoneyStoriesTest {
     boolean losesSites = (seed & 4) != 0;
     random = new SplittableRandom(seed);
     cluster = new StoryCluster(random, ACCOUNTS, hasWrongClocks);
+    hasGapsInCuts = (seed & 32) != 0;
+    isMigrated = (seed & 16) != 0;
+    if (isMigrated) {
+      cluster.stories.values().forEach(Story::migrate);
+    }
     for (int i = (seed & 8) == 0 ? 1 : 2; i > 0; i--) {
       copies.add(new Copy(dir.resolve("archive-" + i)));
     }
@@ -149,7 +161,7 @@ class MoneyStoriesTest {
     assertThat(copies.getFirst().due()).as("accounts that are due for ever").isEmpty();
     cluster.stories.values().forEach(story -> judge(story, hasWrongClocks));
     assertThat(wrongs).withFailMessage(() -> report(seed)).isEmpty();
-    if (!hasWrongClocks && !hasGaps) {
+    if (!hasWrongClocks && !hasGaps && !hasGapsInCuts) {
       assertThat(judgedFromAbove)
           .as("accounts that were held to the upper bound")
           .isGreaterThanOrEqualTo(losesSites ? ACCOUNTS / 4 : ACCOUNTS / 2);
@@ -211,6 +223,7 @@ class MoneyStoriesTest {
         withLostDebits.add(event.account());
       }
     }
+    sitesWithGaps.add(feed.site);
     feed.trimmed = feed.events.size();
     copies.getFirst().catchUp();
   }
@@ -220,8 +233,16 @@ class MoneyStoriesTest {
       throws InterruptedException {
     cluster.stories.values().forEach(story -> story.beforeASiteGoes(isLost));
     cluster.members.remove(site);
+    if (isLost) {
+      lostSites.add(site);
+    }
     cluster.cutOff = site;
+    hasLostASiteWithAGap |= isLost && sitesWithGaps.contains(site);
     play(2);
+    if (hasGapsInCuts) {
+      talk();
+      dropEvents();
+    }
     for (Copy copy : copies) {
       copy.catchUp();
       copy.archive.change(
@@ -260,11 +281,7 @@ class MoneyStoriesTest {
       List<FeedSums.Part> parts =
           accounts.stream()
               .map(account -> requireNonNull(cluster.stories.get(account)))
-              .map(
-                  story ->
-                      site.equals(StoryCluster.STEWARD)
-                          ? new FeedSums.Part(story.purchased, story.remaining, true)
-                          : new FeedSums.Part(0, 0, false))
+              .map(story -> partOf(story, site))
               .toList();
       long seq = requireNonNull(cluster.feeds.get(site)).events.size();
       var sums = new FeedSums(seq, Set.copyOf(cluster.members), parts);
@@ -275,15 +292,43 @@ class MoneyStoriesTest {
     }
   }
 
-  /** Lost events may hide spending only if they are a retry's, or come with a lost write-off. */
+  private FeedSums.Part partOf(Story story, String site) {
+    boolean isSteward = site.equals(StoryCluster.STEWARD);
+    Map<String, Long> spent = new TreeMap<>();
+    for (String each : cluster.feeds.keySet()) {
+      if (each.equals(site) || (isSteward && lostSites.contains(each))) {
+        spent.put(each, story.spent.getOrDefault(each, 0L));
+      }
+    }
+    return isSteward
+        ? new FeedSums.Part(story.purchased, story.remaining, true, spent, false)
+        : new FeedSums.Part(0, 0, false, spent, false);
+  }
+
+  /**
+   * Lost events may hide spending only if they are a retry's, or if a lost site's own feed has a
+   * gap and further events were lost at a fence.
+   */
   private void judgeLosses() throws InterruptedException {
     copies.getFirst().catchUp();
     try (var spending = new LostSpending(copies.getFirst().folder, Duration.ofDays(1))) {
+      Map<String, Long> spentByAccount =
+          spending.spentOf(
+              cluster.stories.values().stream()
+                  .collect(toMap(story -> story.name, story -> story.writtenOff)));
+      boolean mayHide = hasLostASiteWithAGap && (hasLostWriteOffs || hasGapsInCuts);
       for (Story story : cluster.stories.values()) {
-        long spent = spending.spentOf(story.name, story.writtenOff);
+        long spent = spentByAccount.getOrDefault(story.name, 0L);
         boolean lacksEvents = withLostDebits.contains(story.name);
+        // After a migration, a gap can leave the archive with no figure, and the command says so.
+        boolean isRefused =
+            isMigrated
+                && !spending.knows(story.name)
+                && (withLostEvents.contains(story.name)
+                    || sitesWithGaps.contains(StoryCluster.STEWARD));
         if (spent != story.unpaid
-            && !(lacksEvents && (story.hadRetries || (hasLostWriteOffs && spent < story.unpaid)))) {
+            && !isRefused
+            && !(lacksEvents && (story.hadRetries || (mayHide && spent < story.unpaid)))) {
           wrongs.put(story.name, "miscredited: %d spent, not %d".formatted(spent, story.unpaid));
         }
       }

@@ -43,6 +43,7 @@ final class Story {
   long purchased;
   long remaining;
   long writtenOff;
+  final Map<String, Long> spent = new HashMap<>();
 
   /** What lost sites have spent unheard, on jobs that no survivor has charged. */
   long unpaid;
@@ -98,6 +99,16 @@ final class Story {
 
   private long available() {
     return remaining - stranded - reserved();
+  }
+
+  /** As an earlier release's migration did, it lists what remains and not what was spent. */
+  void migrate() {
+    long left = random.nextInt(1, 300);
+    long before = random.nextInt(300);
+    oracle.gain(tick(), left, ExpiryOracle.NEVER);
+    count(list(StoryCluster.STEWARD, CREDIT, "opening-balance", left));
+    purchased += before;
+    spent.put(StoryCluster.STEWARD, before);
   }
 
   /** The customer makes one call, or none. */
@@ -291,6 +302,9 @@ final class Story {
       countedTwice = 0;
     }
     remaining += event.change();
+    if (Set.of(REDEMPTION, WITHDRAWAL, DUPLICATE).contains(event.type())) {
+      spent.merge(event.site(), -event.change(), Long::sum);
+    }
     purchased += Set.of(PURCHASE, REFUND, CREDIT).contains(event.type()) ? event.units() : 0;
   }
 

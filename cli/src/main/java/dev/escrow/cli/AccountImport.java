@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * other.
  *
  * @param lines purchases, or else one debt. A line of 0 units buys nothing
+ * @param wasUnfrozen whether the cluster is known to have had an unfreeze of it, and no freeze
+ *     since
  * @param bySite makes a call at the site that is named
  * @param archived finds the event of the account's purchase with that ID
  */
@@ -34,6 +36,7 @@ record AccountImport(
     String account,
     List<Line> lines,
     boolean isFrozen,
+    boolean wasUnfrozen,
     Function<Call, Reply> cluster,
     BiFunction<String, Call, Reply> bySite,
     Function<String, Optional<Event>> archived) {
@@ -69,6 +72,7 @@ record AccountImport(
   static AccountImport of(
       String batch,
       List<Line> lines,
+      boolean wasUnfrozen,
       Function<Call, Reply> cluster,
       BiFunction<String, Call, Reply> bySite,
       Function<String, Optional<Event>> archived) {
@@ -78,6 +82,7 @@ record AccountImport(
         lines.getFirst().account(),
         units,
         units.size() < lines.size(),
+        wasUnfrozen,
         cluster,
         bySite,
         archived);
@@ -107,10 +112,11 @@ record AccountImport(
 
   /**
    * It is frozen before it gets its units. So once it has any, an unfreeze is later than this
-   * batch's freeze, and must stand.
+   * batch's freeze, and must stand. An account that gets none has no other trace of the batch than
+   * that unfreeze.
    */
   private Outcome importFrozen(Map<Integer, Long> bought) {
-    boolean isRerun = !bought.isEmpty() || hasPaidItsDebt();
+    boolean isRerun = !bought.isEmpty() || hasPaidItsDebt() || (wasUnfrozen && getsNothing(lines));
     Reply.Problem problem = isRerun ? null : order(Call.freeze(account));
     if (problem != null) {
       return Outcome.failed(problem);
@@ -126,6 +132,10 @@ record AccountImport(
         units.owed,
         units.problem,
         isLeftUnfrozen);
+  }
+
+  static boolean getsNothing(List<Line> lines) {
+    return lines.stream().allMatch(line -> line.units() == 0);
   }
 
   private boolean hasPaidItsDebt() {

@@ -34,19 +34,16 @@ record ArchivedSpending(Map<String, Long> byAccount, Map<String, Instant> readUn
         throw new Operator.Undecided(
             "the archive has yet to be adjusted for the fence; let its archiver run, and run this again");
       }
-      Map<String, Long> byAccount = new TreeMap<>();
+      Map<String, Long> writtenOff = new TreeMap<>();
       for (Loss loss : losses) {
         if (!archive.knows(loss.account())) {
           throw new IllegalArgumentException(
               "the archive has no figure for %s, as when an earlier release has adjusted it for the fence, or a site was lost before a migration or right after it; read its statement, and credit it with --without-archive and --up-to"
                   .formatted(loss.account()));
         }
-        long units = archive.spentOf(loss.account(), loss.units());
-        if (units > 0) {
-          byAccount.put(loss.account(), units);
-        }
+        writtenOff.put(loss.account(), loss.units());
       }
-      return new ArchivedSpending(byAccount, archive.readUntil());
+      return new ArchivedSpending(archive.spentOf(writtenOff), archive.readUntil());
     }
   }
 

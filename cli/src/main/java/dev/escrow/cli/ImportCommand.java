@@ -1,12 +1,15 @@
 package dev.escrow.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
+import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
 import dev.escrow.client.EscrowClient;
@@ -18,14 +21,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +53,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli fills in what is required.
 final class ImportCommand implements Callable<Integer> {
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(10);
-  private static final int ACCOUNTS_AT_ONCE = 2_000;
+  private static final int ACCOUNTS_AT_ONCE = FeedSums.MOST_ACCOUNTS;
 
   @Parameters(paramLabel = "FILE")
   Path file;
@@ -77,11 +83,13 @@ final class ImportCommand implements Callable<Integer> {
       for (List<String> some :
           accounts.keySet().stream().gather(Gatherers.windowFixed(ACCOUNTS_AT_ONCE)).toList()) {
         Map<String, CompletableFuture<AccountImport.Outcome>> running = new LinkedHashMap<>();
+        Set<String> unfrozen = unfrozenAmong(some, accounts, client);
         for (String account : some) {
           var work =
               AccountImport.of(
                   batch,
                   requireNonNull(accounts.get(account)),
+                  unfrozen.contains(account),
                   client::call,
                   this::callAt,
                   id -> purchase(account, id));
@@ -103,6 +111,30 @@ final class ImportCommand implements Callable<Integer> {
     }
     report(accounts.values().stream().mapToInt(List::size).sum(), outcomes);
     return Exit.ofAll(outcomes.values().stream().mapToInt(ImportCommand::exitOf));
+  }
+
+  /** It asks only of those that are to be frozen with no units. In doubt, they are frozen again. */
+  private static Set<String> unfrozenAmong(
+      List<String> some, Map<String, List<Balances.Line>> lines, EscrowClient client) {
+    List<String> asked =
+        some.stream()
+            .filter(
+                account -> {
+                  List<Balances.Line> own = requireNonNull(lines.get(account));
+                  return AccountImport.getsNothing(own)
+                      && own.stream().anyMatch(Balances.Line::isFreeze);
+                })
+            .toList();
+    int parts = asked.isEmpty() ? 1 : client.parts().orElse(1);
+    Set<String> unfrozen = new HashSet<>();
+    for (var part : asked.stream().collect(groupingBy(each -> Parts.of(each, parts))).entrySet()) {
+      List<FeedSums.Part> sums =
+          client.feed(part.getKey()).sums(part.getValue()).map(FeedSums::parts).orElse(List.of());
+      IntStream.range(0, sums.size())
+          .filter(i -> sums.get(i).wasUnfrozen())
+          .forEach(i -> unfrozen.add(part.getValue().get(i)));
+    }
+    return unfrozen;
   }
 
   private synchronized EscrowClient clientAt(String site) throws IOException {
@@ -213,7 +245,7 @@ final class ImportCommand implements Callable<Integer> {
       } else if (outcome.isLeftUnfrozen()) {
         System.err.println(
             each.getKey()
-                + " is frozen in the file, but is left unfrozen, since this batch had imported it already");
+                + " is frozen in the file, but is left unfrozen, since it has been unfrozen in this cluster or this batch had imported it already");
       }
     }
     int failed = lines - bought - replayed - owed;

@@ -7,7 +7,6 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances.Line;
-import dev.escrow.bugs.KnownBug;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports that follow each other under one batch. {@code ImportIT} has debts, on real nodes. */
 class AccountImportTest {
@@ -27,11 +25,17 @@ class AccountImportTest {
 
   private final Map<String, Line> bought = new HashMap<>();
   private boolean isFrozen;
+  private boolean wasUnfrozen;
   private int purchasesUntilAFailure = Integer.MAX_VALUE;
 
   private AccountImport.Outcome importing(Line... lines) {
     return AccountImport.of(
-            "b", List.of(lines), this::answer, (_, call) -> answer(call), this::eventOf)
+            "b",
+            List.of(lines),
+            wasUnfrozen,
+            this::answer,
+            (_, call) -> answer(call),
+            this::eventOf)
         .run();
   }
 
@@ -95,7 +99,8 @@ class AccountImportTest {
               }
             };
     List<Line> debt = List.of(new Line("acme", -100, null));
-    return AccountImport.of("b", debt, call -> sites.apply("iad", call), sites, this::eventOf)
+    return AccountImport.of(
+            "b", debt, false, call -> sites.apply("iad", call), sites, this::eventOf)
         .run();
   }
 
@@ -131,15 +136,22 @@ class AccountImportTest {
 
   /** See journal/bug-import-froze-again.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void soDoesItIfTheAccountHadNoUnits() {
     importing(Line.freezing("acme"));
     isFrozen = false;
+    wasUnfrozen = true;
 
-    importing(Line.freezing("acme"));
-
-    KnownBug.showsIf(isFrozen, "it is frozen again");
+    assertThat(importing(Line.freezing("acme")).isLeftUnfrozen()).isTrue();
     assertThat(isFrozen).isFalse();
+  }
+
+  @Test
+  void anEarlierUnfreezeDoesNotLetTheUnitsOfAFrozenAccountBeSpent() {
+    wasUnfrozen = true;
+
+    importing(LASTING, Line.freezing("acme"));
+
+    assertThat(isFrozen).isTrue();
   }
 
   @Test

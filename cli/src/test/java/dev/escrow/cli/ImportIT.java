@@ -49,6 +49,20 @@ final class ImportIT {
     awaitRemaining(2_050);
   }
 
+  /** See journal/bug-import-froze-again.md. */
+  @Test
+  void aRerunLeavesAnEmptyAccountThatHasBeenUnfrozenSince() throws Exception {
+    Http node = demo.http("iad", 0);
+    importing("\"frozen\": true");
+    assertThat(node.buy(account, "top-up", 10).outcome()).isEqualTo("200");
+    assertThat(node.redeem(account, "early", 1).outcome()).endsWith("frozen");
+    demo.command(0, "unfreeze " + account);
+
+    importing("\"frozen\": true");
+
+    assertThat(node.redeem(account, "job", 1).outcome()).isEqualTo("200");
+  }
+
   @Test
   void anAccountInDebtIsFrozenUntilItsRepeatedPurchaseHasPaidForThat() throws Exception {
     Http node = demo.http("iad", 0);

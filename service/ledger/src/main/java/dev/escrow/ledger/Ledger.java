@@ -538,7 +538,12 @@ public final class Ledger {
 
   public SiteSums sums() {
     return new SiteSums(
-        site, parts.holdings, parts.books, parts.writeOffEvents, parts.unheardCloses);
+        site,
+        parts.holdings,
+        parts.books,
+        parts.writeOffEvents,
+        parts.unheardCloses,
+        parts.freezes);
   }
 
   /** What has been written off the accounts that this site stewards, from that position on. */

@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,18 @@ class WriteOffEventsTest {
     }
 
     assertThat(listedByThen).isNotEmpty().containsOnly(50L);
+  }
+
+  @Test
+  void aStewardsSumsStateWhatItHasHeardOfALostSitesSpending() {
+    sellAndLoseASite();
+    sites.settle(STEWARD, new Request.Redeem(ACME, Sites.own("another job"), 3));
+
+    assertThat(sites.ledger(STEWARD).sums().of(List.of(ACME)).getFirst().spent())
+        .isEqualTo(Map.of(STEWARD, 3L, LOST, 10L));
+    fence(STEWARD);
+    assertThat(sites.ledger(HEIR).sums().of(List.of(ACME)).getFirst().spent())
+        .isEqualTo(Map.of(STEWARD, 3L, LOST, 10L, HEIR, 0L));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.read.SiteSums;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.feed.FeedReader;
 import dev.escrow.node.leader.Leader;
@@ -26,8 +27,10 @@ import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
 import dev.escrow.node.status.NodeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -216,8 +219,15 @@ record NodeOrders(Node node, Loop loop, Translator translator, Barriers barriers
             .mapToObj(translator::name)
             .collect(Collectors.toSet()),
         node.ledger().sums().of(accounts.stream().map(translator::account).toList()).stream()
-            .map(part -> new FeedSums.Part(part.purchased(), part.remaining(), part.isStewards()))
+            .map(this::named)
             .toList());
+  }
+
+  private FeedSums.Part named(SiteSums.Part part) {
+    Map<String, Long> spent = new TreeMap<>();
+    part.spent().forEach((site, units) -> spent.put(translator.name(site), units));
+    return new FeedSums.Part(
+        part.purchased(), part.remaining(), part.isStewards(), spent, part.wasUnfrozen());
   }
 
   @Override

@@ -105,6 +105,11 @@ public final class Freezes implements Component {
     return table.size() > 0 && table.findOrBlank(account).get(FROZEN) != 0;
   }
 
+  /** Whether the last order that this site has applied to the account was an unfreeze. */
+  public boolean wasUnfrozen(Key account) {
+    return !isFrozen(account) && table.findOrBlank(account).get(VERSION) > 0;
+  }
+
   public void decide(long ticket, Request.Freeze request) {
     boolean isFourth = site.upgrade.active() >= ProtocolVersion.FOURTH;
     if (isFourth && !standing.areKnown()) {
