@@ -12,6 +12,6 @@
 
 **A disk's snapshot** that is rolled back keeps its inode, and so does not pass for a copy. A second tester showed the same miss that way. The numbers now also jump when a site says that a clone has used the name, which the first acknowledgements find out before the alerter starts.
 
-**What is left.** If only a site that is out of reach at the start can tell, alerts get old numbers until it answers.
+**Only a site that is out of reach may know of it.** So the numbers jump too if any feed has not taken the first acknowledgement, unless the archive is empty. To jump at every start would need neither test, but a program may count on consecutive numbers across a plain restart.
 
 **Test.** `BackupTest`.

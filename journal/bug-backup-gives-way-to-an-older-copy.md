@@ -10,6 +10,6 @@
 
 **Cost.** It goes by times, so it may refuse an archive whose gap lost nothing. The operator then gives another folder.
 
-**A damaged `archive.db` in the backup** stopped every later run too, with advice to "go on from a whole backup". Replacing it would switch this guard off, so the run is still refused. The message and the manual now say to give another folder. Judging such a backup by its files was not tried.
+**A damaged `archive.db` in the backup** stopped every later run too, with advice to "go on from a whole backup". That has [its own entry](bug-damaged-backup-stayed-so.md).
 
 **Test.** `BackupTest`.

@@ -25,5 +25,6 @@ The sums are stored with the number of their commit, so a migration's commits do
 We took one call, with the old row and the new as two arguments.
 
 **What is left.** A bit that flips in `archive.db` under a running archiver can reach a page that it serves until the next comparison. That comes after 2 s in a small archive, and after minutes in a large one.
+The cure is a checksum for each page, below SQLite. We looked into the driver's native library for one. It has neither SQLite's checksum layer nor `sqlite_dbpage`, and exports no function by which Java could add a layer. A checksum in each row would miss a row that a flipped key hides, so we built none.
 
 **Test.** `DamageTest`.

@@ -4,7 +4,10 @@ import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,37 @@ final class Acknowledger implements Task {
     return isHeard;
   }
 
+  /**
+   * Registers with those feeds. Any other might be the only one to know that this archive is a
+   * disk's snapshot, whose original has given out further alerts.
+   */
+  static void registerAll(List<? extends Feed> feeds, Archive archive, Registrant registrant) {
+    Set<String> heard = new HashSet<>();
+    for (Feed feed : feeds) {
+      var acknowledger = new Acknowledger(feed, archive, registrant);
+      acknowledger.register();
+      if (acknowledger.isHeard) {
+        heard.add(feed.name());
+      }
+    }
+    boolean mayBeACopy =
+        archive.call(
+            tables ->
+                tables.events().lastPosition() > 0
+                    && !heard.containsAll(tables.coverage().copiedFeeds()));
+    if (mayBeACopy) {
+      skipAlertsNumbers(archive);
+    }
+  }
+
+  /**
+   * The original may have given out further numbers, and a poller asks for those after its last.
+   */
+  static void skipAlertsNumbers(Archive archive) {
+    archive.change(tables -> tables.alerts().numberFrom(System.currentTimeMillis()));
+    archive.commit();
+  }
+
   /** The first acknowledgement, which ends an archiver whose token lacks the role. */
   void register() {
     Reply.Problem problem = acknowledge().orElse(null);
@@ -44,6 +78,7 @@ final class Acknowledger implements Task {
       throw new IllegalArgumentException(
           feed.name() + " refuses the archiver's token: " + problem.detail());
     }
+    isHeard = problem == null;
   }
 
   @Override
@@ -72,9 +107,7 @@ final class Acknowledger implements Task {
     if (problem.isEmpty()) {
       archive.change(tables -> tables.identity().beginRound(feed.name(), word.proof().round() + 1));
     } else if (problem.get().code() == Code.ID_REUSED) {
-      // The clone may have given out further numbers. Once the name is new, nothing tells of it.
-      archive.change(tables -> tables.alerts().numberFrom(System.currentTimeMillis()));
-      archive.commit();
+      skipAlertsNumbers(archive); // Once the name is new, nothing tells of the clone.
       registrant.name.giveUp(word.archiver());
     }
     return problem;

@@ -128,6 +128,13 @@ final class Archive implements AutoCloseable {
     change(Tables::commit);
   }
 
+  /** After this last commit, the next start needs no file of events. */
+  void commitForGood() {
+    commit();
+    change(tables -> tables.totals().checkpoint());
+    commit();
+  }
+
   @Override
   public void close() throws IOException {
     turn.lock();

@@ -71,10 +71,7 @@ public final class Archiver implements AutoCloseable {
     archive = new Archive(settings.folder);
     writer = new PageWriter(archive);
     if (ArchiverName.isInACopy(settings.folder)) {
-      // The original may have given out further numbers, and a poller asks for those after its
-      // last.
-      archive.change(tables -> tables.alerts().numberFrom(System.currentTimeMillis()));
-      archive.commit();
+      Acknowledger.skipAlertsNumbers(archive);
     }
     var registrant =
         new Acknowledger.Registrant(new ArchiverName(settings.folder), directory.wantsEverySite());
@@ -105,11 +102,13 @@ public final class Archiver implements AutoCloseable {
 
   private void register(List<? extends Feed> answering, Acknowledger.Registrant registrant) {
     List<String> sites = answering.stream().map(Feed::site).toList();
-    IntStream.range(0, archive.call(tables -> tables.identity().parts()))
-        .boxed()
-        .flatMap(part -> sources.members(part).stream())
-        .filter(feed -> sites.contains(feed.site()))
-        .forEach(feed -> new Acknowledger(feed, archive, registrant).register());
+    List<Source> feeds =
+        IntStream.range(0, archive.call(tables -> tables.identity().parts()))
+            .boxed()
+            .flatMap(part -> sources.members(part).stream())
+            .filter(feed -> sites.contains(feed.site()))
+            .toList();
+    Acknowledger.registerAll(feeds, archive, registrant);
   }
 
   private void beginCopying(Settings settings) {
@@ -182,7 +181,7 @@ public final class Archiver implements AutoCloseable {
     try (archive) {
       writer.close();
       if (isCopying && !failure.isDone() && !archive.hasFailed()) {
-        archive.commit();
+        archive.commitForGood();
       }
     }
   }

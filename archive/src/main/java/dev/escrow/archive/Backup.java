@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy of an archive, whose archiver may be running. The files never change, so only those are
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
  */
 public record Backup(int files, int copiedFiles, long copiedBytes) {
   static final String LOCK = "backup-lock";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
 
   /** Makes the copy, or brings it up to date. */
   public static Backup make(Path archive, Path copy) throws IOException {
@@ -35,10 +40,10 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
         if (lock.tryLock() == null) {
           throw new IllegalArgumentException("another backup is being made in " + copy);
         }
-        refuseAnotherArchive(source, copy);
+        boolean isSuperseded = refuseAnotherArchive(source, copy);
         var draft = new BackupDraft(source.events().folder().root(), copy);
         ArchiverName.copy(archive, copy);
-        return draft.publish();
+        return draft.publish(isSuperseded);
       }
     }
   }
@@ -55,12 +60,19 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
     }
   }
 
-  /** A backup must not give way to another cluster's archive, or to one that lacks its events. */
-  private static void refuseAnotherArchive(Tables source, Path copy) {
+  /**
+   * A backup must not give way to another cluster's archive, or to one that lacks its events.
+   *
+   * @return false if that cannot be told, since its catalogue cannot be read
+   */
+  private static boolean refuseAnotherArchive(Tables source, Path copy) {
     if (!Files.exists(copy.resolve(Database.FILE))) {
-      return;
+      return true;
     }
     try (Tables old = openLast(copy)) {
+      if (old == null) {
+        return false;
+      }
       String cluster = old.identity().cluster();
       if (!(cluster.isEmpty() || cluster.equals(source.identity().cluster()))
           || !source.events().catalogue().covers(old.events().catalogue())
@@ -69,18 +81,19 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
             copy
                 + " has another cluster's events, or some that this archive lacks; give another folder");
       }
+      return true;
     }
   }
 
-  /** One that cannot be read may have the only copy of some events, so it is not replaced. */
-  private static Tables openLast(Path copy) {
+  private static @Nullable Tables openLast(Path copy) {
     try {
       return Tables.forReading(copy);
     } catch (UncheckedIOException e) {
-      String message =
-          "the backup in %s cannot be read, and is left as it is; give another folder (%s)"
-              .formatted(copy, e.getMessage());
-      throw new UncheckedIOException(message, new IOException(message, e));
+      LOG.warn(
+          "The last backup cannot be read, so what this one lacks of it is kept in {} ({})",
+          copy.resolve(Folder.UNLISTED),
+          e.getMessage());
+      return null;
     }
   }
 }

@@ -69,13 +69,17 @@ final class BackupDraft {
     }
   }
 
-  /** A signal that lets the process end in order waits for this. */
-  Backup publish() throws IOException {
+  /**
+   * A signal that lets the process end in order waits for this.
+   *
+   * @param isSuperseded whether the archive is known to have all the last backup's events
+   */
+  Backup publish(boolean isSuperseded) throws IOException {
     var done = new CompletableFuture<Boolean>();
     var waiter = new Thread(done::join);
     Runtime.getRuntime().addShutdownHook(waiter);
     try {
-      putInPlace();
+      putInPlace(isSuperseded);
     } finally {
       done.complete(true);
       try {
@@ -87,7 +91,7 @@ final class BackupDraft {
     return new Backup(listed.size(), lacking.size(), copiedBytes);
   }
 
-  private void putInPlace() throws IOException {
+  private void putInPlace(boolean isSuperseded) throws IOException {
     Set<String> leftOver = folder.paths();
     listed.forEach(file -> leftOver.remove(file.path()));
     Set<String> days =
@@ -100,6 +104,10 @@ final class BackupDraft {
       Files.write(copy.resolve(mark), new byte[0]);
     }
     days.forEach(folder::sync);
+    leftOver.removeAll(marks);
+    if (!isSuperseded) {
+      setAside(leftOver);
+    }
     for (StoredFile file : lacking) {
       Files.move(folder.drafts().resolve(draftName(file)), copy.resolve(file.path()), ATOMIC_MOVE);
     }
@@ -110,10 +118,22 @@ final class BackupDraft {
     }
     Files.move(catalogue, last, ATOMIC_MOVE);
     WholeFiles.syncNames(copy);
-    leftOver.removeAll(marks);
     for (Set<String> paths : List.of(leftOver, marks)) {
       paths.forEach(folder::delete);
       days.forEach(folder::sync);
     }
+  }
+
+  /**
+   * They may be the only copies of some events. The next run would not know, so this goes first.
+   */
+  private void setAside(Set<String> paths) throws IOException {
+    Path last = copy.resolve(Database.FILE);
+    String name = "archive-%08x.db".formatted(StoredFile.checksumOf(last));
+    Files.copy(last, folder.placeAside(name), REPLACE_EXISTING);
+    for (String path : paths) {
+      Files.move(copy.resolve(path), folder.placeAside(path), ATOMIC_MOVE);
+    }
+    folder.sync(Folder.UNLISTED);
   }
 }

@@ -34,7 +34,7 @@ final class Folder {
 
   private static final Logger LOG = LoggerFactory.getLogger(Folder.class);
   static final String DRAFTS = "drafts";
-  private static final String UNLISTED = "unlisted";
+  static final String UNLISTED = "unlisted";
 
   /** See {@link BackupDraft}. No catalogue lists it, so it goes the way of any file left over. */
   static final String CHANGING = "unfinished-backup.parquet";
@@ -116,11 +116,16 @@ final class Folder {
     }
     missing.forEach(path -> LOG.error("{} is missing; put it back", root.resolve(path)));
     for (String path : unlisted) {
-      makePrivate(root.resolve(UNLISTED));
-      Path moved = root.resolve(UNLISTED).resolve(path.replace('/', '-'));
+      Path moved = placeAside(path);
       Files.move(root.resolve(path), moved, ATOMIC_MOVE);
       LOG.warn("{} was not in the catalogue. If the archiver was killed, delete it", moved);
     }
+  }
+
+  /** Where to keep that file, out of every reader's sight. */
+  Path placeAside(String path) throws IOException {
+    makePrivate(root.resolve(UNLISTED));
+    return root.resolve(UNLISTED).resolve(path.replace('/', '-'));
   }
 
   /** Of the Parquet files that are in their places. */

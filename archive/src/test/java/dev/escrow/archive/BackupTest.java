@@ -2,6 +2,7 @@ package dev.escrow.archive;
 
 import static dev.escrow.api.Event.Type.PURCHASE;
 import static dev.escrow.api.Event.Type.THRESHOLD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,10 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,7 +124,7 @@ class BackupTest {
     var draft = new BackupDraft(folder, copy);
     Files.delete(copy.resolve("drafts/archive.db"));
 
-    assertThatThrownBy(draft::publish).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> draft.publish(true)).isInstanceOf(IOException.class);
     assertThat(invoiced()).isEqualTo(2);
     assertThatThrownBy(this::seenByOtherEngines)
         .isInstanceOf(UncheckedIOException.class)
@@ -231,15 +234,53 @@ class BackupTest {
     assertThat(invoiced()).isEqualTo(3);
   }
 
-  @Test
-  void oneWhoseCatalogueIsDamagedIsKeptAndTheMessageSaysWhatToDo() throws Exception {
+  /** See journal/bug-damaged-backup-stayed-so.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseCatalogueIsDamagedIsMendedAndLosesNoFile(boolean isGarbled) throws Exception {
     try (var editor = new OldArchive(copy)) {
       editor.run("UPDATE runs SET events = 0");
     }
-    byte[] before = Files.readAllBytes(copy.resolve(Database.FILE));
+    if (isGarbled) {
+      Files.write(copy.resolve(Database.FILE), new byte[5_000]);
+    }
+    Set<String> before = new HashSet<>();
+    for (String path : new Folder(copy).paths()) {
+      before.add(Files.readString(copy.resolve(path), ISO_8859_1));
+    }
+    before.add(Files.readString(copy.resolve(Database.FILE), ISO_8859_1));
+    sell(1);
+    mergeAll();
 
-    assertThatThrownBy(() -> Backup.make(folder, copy)).hasMessageContaining("give another folder");
-    assertThat(copy.resolve(Database.FILE)).hasBinaryContent(before);
+    var _ = Backup.make(folder, copy);
+    var _ = Backup.make(folder, copy);
+
+    assertThat(List.of(invoiced(), seenByOtherEngines())).containsOnly(3L);
+    try (Stream<Path> aside = Files.list(copy.resolve("unlisted"))) {
+      assertThat(aside)
+          .map(file -> Files.readString(file, ISO_8859_1))
+          .containsExactlyInAnyOrderElementsOf(before);
+    }
+  }
+
+  /** See journal/bug-alerts-numbered-again.md. Only west may know of the later run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alertsNumbersJumpAheadUnlessEverySiteTakesTheArchiveForTheOriginal(boolean westAnswers)
+      throws IOException {
+    east.add(9, THRESHOLD, "acme", "", 100);
+    east.copyTo(archive);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+    archive.commit();
+    List<FakeFeed> answering = westAnswers ? List.of(east, new FakeFeed("west")) : List.of(east);
+
+    Acknowledger.registerAll(answering, archive, registrantOf(folder));
+
+    assertThat(raiseAnAlert(archive) > 1).isEqualTo(!westAnswers);
+  }
+
+  private static Acknowledger.Registrant registrantOf(Path folder) throws IOException {
+    return new Acknowledger.Registrant(new ArchiverName(folder), true);
   }
 
   @Test
@@ -251,8 +292,7 @@ class BackupTest {
 
     east.failure = Code.ID_REUSED;
     try (var restored = new Archive(copy)) {
-      var registrant = new Acknowledger.Registrant(new ArchiverName(copy), true);
-      new Acknowledger(east, restored, registrant).register();
+      new Acknowledger(east, restored, registrantOf(copy)).register();
     }
     try (var restored = new Archive(copy)) {
       assertThat(raiseAnAlert(restored)).isGreaterThan(polled);

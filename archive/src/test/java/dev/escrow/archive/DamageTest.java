@@ -277,14 +277,30 @@ class DamageTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void anArchiverStartsThoughAFileSinceItsLastCheckpointIsDamaged() throws IOException {
+  private void damageAFileSinceTheLastCheckpoint() throws IOException {
     for (int i = 0; i < 3_000; i++) {
       east.add(3, PURCHASE, "account-" + i, "order", 1);
     }
     east.copyTo(archive);
     flip(newestFile(), 30);
+  }
+
+  /** See journal/bug-damaged-file-stops-a-start.md. */
+  @Test
+  void anArchiverThatWasStoppedStartsThoughItsNewestFileIsDamaged() throws IOException {
+    damageAFileSinceTheLastCheckpoint();
+    archive.commitForGood();
+    archive.close();
+
+    archive = new Archive(folder);
+
+    assertThat(archive.<Long>call(tables -> tables.totals().of("account-7").remaining())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soDoesOneThatWasKilled() throws IOException {
+    damageAFileSinceTheLastCheckpoint();
     archive.close();
 
     Throwable refusal = catchThrowable(() -> archive = new Archive(folder));
