@@ -10,4 +10,4 @@
 
 **What is left.** A caller that turns the number back into a text passes on a cursor that the feed could have given out. Only a new form of cursor could expose that, and readers have stored the old form.
 
-**Test.** The tests of a divided feed's cursors in `test_retries.py` and `retries.test.ts`.
+**Test.** The tests of a divided feed's cursors in `test_retries.py` and `retries.test.ts`. The former also has what is left, as an expected failure.

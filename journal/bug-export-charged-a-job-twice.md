@@ -13,4 +13,4 @@ To search a whole retention period needs no such note. But that is 35 billion ev
 
 **Cost.** An export reads the events of that time. If one of those files is damaged it still writes its lines, but exits with 4.
 
-**Test.** `DoubleChargesTest`.
+**Test.** `DoubleChargesTest`, whose `soDoesAChargeFromLongBeforeTheCut` is expected to fail.

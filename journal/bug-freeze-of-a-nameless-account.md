@@ -12,4 +12,6 @@
 
 **What cannot be cured** (argued). While such an account has never bought, no site has its name. We meant to export the freeze by its key, but a key is a hash under the cluster's secret, so it means nothing to a cluster with another secret, and no call takes one. Freezing the account again gives its name.
 
+**A second reading** tried to refute that, from the code alone, and found no way to get a name from a key. Two things are within reach all the same. An operator who has a list of customers can find these freezes, since a local balance tells of a freeze by the key. And a site could count its nameless freezes, so that an export would say that it lacks some. That count was not built.
+
 **Test.** Both cases of `StandingFreezesTest.soItIsIfTheAccountFirstBuysAfterTheUpgrade` fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** That is an upper bound, since format 5 has no sum of credits. If an account was credited before its lots were last stored, or had another write-off after that, some credited units may not expire. The exact figure needs the account's events, which may have been deleted, and reading them was not tried.
 
-**Test.** `Format5Test.aCreditOfTheLastingPartOfAWriteOffGivesTheLotsNothing`.
+**Test.** `Format5Test.aCreditOfTheLastingPartOfAWriteOffGivesTheLotsNothing`. The cost is `aWriteOffThatWasCreditedLongAgoHoldsNoUnitsBack`, which is expected to fail.

@@ -16,6 +16,7 @@ The same run now expires in 5 s and exports in 4 s. An old archive gets the tabl
 **What is left.** Tens of thousands of purchases with one expiry time still expire late. Each takes two global balances, [a hold](bug-expiry-took-a-top-up.md) and a withdrawal, so larger rounds alone would not reach 10 s. With that hold, the last of 30,000 took 140 s, with three nodes and the archiver on three cores of a crowded machine. The month's run took 5.7 s there. With [the new replay](bug-turnover-beside-a-late-hold.md) they took 116 s and 5.3 s.
 
 [Larger steps](archive-rate.md#reading) have since cut 100,000 to 27 s. The test now has that many, since 50,000 might take less than 10 s on an idle machine.
+That left no test that held any number to the promise, so `ExpiryRateIT` does so for 10,000. On six cores of a busy machine those took 4.2 s in one run, and 50,000 missed the 10 s in another.
 
 The table `hours` has since given way to [Parquet files](archive-in-parquet.md).
 

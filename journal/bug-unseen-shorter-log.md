@@ -19,4 +19,4 @@
 
 **Cost.** A third value of a byte that every entry has. The first try made that byte two bits in every version, which `EncodingsTest` rightly refused.
 
-**Test.** `ShorterLogTest` and `RewindTest.aShorterLogThatOnlyItsSiteKnowsOfLeavesAGap`.
+**Test.** `ShorterLogTest` and `RewindTest.aShorterLogThatOnlyItsSiteKnowsOfLeavesAGap`. The restart is `ShorterLogTest.soItIsIfTheWholeSiteRestartsBeforeItsFirstEntry`, which is expected to fail.

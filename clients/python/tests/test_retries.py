@@ -319,3 +319,17 @@ class Retries(unittest.TestCase):
             oldest = [getattr(escrow.events("iad", after), "oldest", None) for after in ("3.5", "3.3")]
             self.assertEqual(oldest, ["70.5", "70.70"])
             self.assertEqual(getattr(escrow.events("iad", cast(Any, float("17.40"))), "code", None), "invalid")
+
+    @unittest.expectedFailure
+    def test_a_cursor_that_has_been_through_a_number_and_back_repeats_no_event(self) -> None:
+        """See journal/bug-cursor-kept-as-a-number.md."""
+
+        def read_at(_site: str, path: str, query: dict[str, object], wait_s: int = 1) -> object:
+            if path == "/v1/status":
+                return {"parts": 2}
+            page = {"events": [], "next": query.get("after"), "more": False, "through": ""}
+            return page if "part" in query else Problem("invalid", "name a part")
+
+        escrow = Client({"iad": ["http://127.0.0.1:1"]})
+        with mock.patch.object(escrow, "_read_at", read_at):
+            self.assertNotEqual(getattr(escrow.events("iad", str(float("17.40"))), "next", None), "17.4")

@@ -6,6 +6,7 @@ import static dev.escrow.api.Event.Type.REDEMPTION;
 import static dev.escrow.api.Event.Type.REFUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The export of 3,000 units, less a job that a cut has had charged 300 and 500. */
 class DoubleChargesTest {
@@ -72,6 +74,19 @@ class DoubleChargesTest {
     east.add(3 * HOUR + 1, REFUND, ACME, "job", 150);
 
     assertThat(exportedAt(3 * HOUR + 2)).isEqualTo(2_650);
+  }
+
+  /** See journal/bug-export-charged-a-job-twice.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soDoesAChargeFromLongBeforeTheCut() {
+    west.add(5 * HOUR, REDEMPTION, ACME, "old job", 40);
+    west.add(5 * HOUR, DUPLICATE, ACME, "job", 300);
+    copyThrough(9 * HOUR);
+    archive.change(tables -> new DoubleCharges(tables).noteCut());
+    east.add(9 * HOUR, REDEMPTION, ACME, "old job", 40);
+
+    assertThat(KnownBug.showsAs(2_420L, exportedAt(9 * HOUR + 1))).isEqualTo(2_460);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.Event;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The step from release 1.1.0's format, with rows that its saved archive lacks. */
 class Format5Test {
@@ -39,6 +41,11 @@ class Format5Test {
     try (var old = new OldArchive(folder)) {
       old.run(script.replace("LATER", Long.toString(LATER)));
     }
+  }
+
+  private static Event credit(long millis, long units) {
+    Instant time = Instant.ofEpochMilli(millis);
+    return new Event("iad", 0, time, Event.Type.CREDIT, "lossy", "", "", units, 0);
   }
 
   private List<Long> exported() {
@@ -79,6 +86,23 @@ class Format5Test {
     }
 
     assertThat(exported()).containsExactly(1_497L, 100L);
+  }
+
+  /** See journal/bug-migration-forgets-the-lasting-write-off.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aWriteOffThatWasCreditedLongAgoHoldsNoUnitsBack() throws IOException, SQLException {
+    run("INSERT INTO site_sums VALUES ('lossy', 'iad', 700, 0)");
+    run("UPDATE totals SET remaining = 900 WHERE account = 'lossy'");
+
+    try (var archive = new Archive(folder)) {
+      archive.change(
+          tables -> tables.append(List.of(credit(LATER - 9, 200), credit(LATER + 1, 500))));
+      archive.commit();
+    }
+
+    assertThat(KnownBug.showsAs(List.of(1_200L, 100L, 300L), exported()))
+        .isEqualTo(List.of(1_000L, 300L, 300L));
   }
 
   @Test
