@@ -194,13 +194,14 @@ final class Link {
 
   /**
    * Holds all calls back for a new reading of the node's clock, and returns true, if the last is so
-   * old that dating the attempt by it would take half of its time.
+   * old that dating the attempt by it would take half of its time, or if we have let it grow old.
    */
   boolean holdsForAReading(Attempt attempt, long nowNanos) {
     if (stream == null
         || stream.stalled
         || heardNanos - attempt.startedNanos >= 0
-        || 2 * lagNanos(nowNanos - heardNanos) <= attempt.timeoutNanos(nowNanos)) {
+        || (!stream.hasRested
+            && 2 * lagNanos(nowNanos - heardNanos) <= attempt.timeoutNanos(nowNanos))) {
       return false;
     }
     stream.holding = true;
@@ -222,6 +223,7 @@ final class Link {
     long nowNanos = timers.nanos();
     if (!watched.awaited) {
       probeAfter(quietNanos, watched, nowNanos);
+      watched.hasRested |= !watched.awaited && nowNanos - heardNanos >= NodeClock.FRESH_NANOS;
     } else if (nowNanos - watched.askedNanos >= GIVE_UP_NANOS) {
       watched.closed(new Reply.Problem(Code.UNAVAILABLE, "it does not respond"));
     } else if (nowNanos - watched.askedNanos >= STALL_NANOS) {
@@ -267,6 +269,9 @@ final class Link {
     /** Whether calls wait for the node's next word. */
     boolean holding;
 
+    /** Whether a new reading of its clock has been due since its last word, and not asked for. */
+    boolean hasRested;
+
     long date(long nowNanos) {
       if (clock == null || hint == null) {
         throw new IllegalStateException("nothing is sent before the node has spoken");
@@ -301,6 +306,7 @@ final class Link {
       awaited = false;
       stalled = false;
       holding = false;
+      hasRested = false;
       failed = false;
       ending = null;
       reopenDelayNanos = MIN_REOPEN_NANOS;

@@ -29,6 +29,10 @@ final class Router {
   private static final long NOTICING_NANOS = MILLISECONDS.toNanos(380);
 
   private static final long BUSY_QUIET_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A large site's other nodes get only pinned attempts, and each probe costs them two packets. */
+  private static final long SPARE_QUIET_NANOS = MILLISECONDS.toNanos(2000);
+
   private static final long AVOIDED_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
 
@@ -215,7 +219,7 @@ final class Router {
     boolean urgent = searching && (attemptsWait || best.attempts > 0);
     int open = 0;
     for (Link link : links) {
-      link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : NodeClock.FRESH_NANOS);
+      link.watch(urgent ? 0 : quietNanos(link, searching));
       open += link.isOpen() ? 1 : 0;
     }
     // One link besides the leader's stays open, to hear at once who follows it.
@@ -229,6 +233,21 @@ final class Router {
           .ifPresent(Link::close);
     }
     reconsider();
+  }
+
+  /** How long the node may be quiet before it is probed. */
+  private long quietNanos(Link link, boolean searching) {
+    if (link.attempts > 0) {
+      return BUSY_QUIET_NANOS;
+    }
+    boolean isSpare =
+        isLargeSite() && !searching && link != best && !dialled.get(link.node) && !isLeader(link);
+    return isSpare ? SPARE_QUIET_NANOS : NodeClock.FRESH_NANOS;
+  }
+
+  private boolean isLeader(Link link) {
+    NodeHint hint = best.hint();
+    return hint != null && hint.leader() == link.number();
   }
 
   /** Opens one more link, taking the nodes in turn. */

@@ -107,6 +107,7 @@ final class FakeSite implements Connector, Timers {
 
       @Override
       public void send(long sentNodeNanos, List<TimedCall> calls) {
+        node.probes += calls.isEmpty() ? 1 : 0;
         if (!calls.isEmpty()) {
           batchSizes.add(calls.size());
           node.lastTag = calls.get(calls.size() - 1).tag();
@@ -137,6 +138,7 @@ final class FakeSite implements Connector, Timers {
     Reply.@Nullable Problem turnsAway;
 
     long lastTag;
+    int probes;
 
     private final int index;
     private long clockOffsetNanos;

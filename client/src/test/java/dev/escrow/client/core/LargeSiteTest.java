@@ -120,7 +120,29 @@ class LargeSiteTest {
     assertThat(replies).containsExactly(FakeSite.YES);
   }
 
-  private void callEachMilli(int millis) {
+  @Test
+  void aNodeThatGotOnePinnedCallIsSeldomProbed() {
+    call(5, 100);
+    site.runMillis(10_500);
+    assertThat(answeredBy).containsExactly(5);
+    assertThat(site.node(5).probes).isEqualTo(5);
+    assertThat(site.node(19).probes).isGreaterThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 600, 1900})
+  void aPinnedCallKeepsItsTimeAtANodeThatIsSeldomProbed(int quietMillis) {
+    call(5, 100);
+    site.runMillis(quietMillis);
+    long deadlineNanos = site.nanos() + 5_000 * MS; // A sixth is kept back for slewed clocks.
+    call(5, 6_000);
+    site.runMillis(20);
+    assertThat(answeredBy).containsExactly(5, 5);
+    assertThat(site.admitted.get(1).deadlineNanos())
+        .isBetween(deadlineNanos - 50 * MS, deadlineNanos);
+  }
+
+  private void call(int pinnedTo, long timeoutMillis) {
     var listener =
         new AttemptListener() {
           @Override
@@ -131,9 +153,13 @@ class LargeSiteTest {
           @Override
           public void unanswered(int node, Silence why) {}
         };
+    dispatcher.attempt(
+        Call.redeem("acme", "job", 1), pinnedTo, site.nanos() + timeoutMillis * MS, listener);
+  }
+
+  private void callEachMilli(int millis) {
     for (int i = 0; i < millis; i++) {
-      dispatcher.attempt(
-          Call.redeem("acme", "job", 1), ANY_NODE, site.nanos() + 100 * MS, listener);
+      call(ANY_NODE, 100);
       site.runMillis(1);
     }
     site.runMillis(20);
