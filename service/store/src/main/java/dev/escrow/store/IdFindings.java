@@ -63,7 +63,12 @@ public record IdFindings(List<Findings> byKind) {
 
   /** See {@link Store#recognizes}. */
   public boolean areRecognizedBy(Store store) {
-    return IdKind.ALL.stream().allMatch(kind -> store.recognizes(kind, of(kind)));
+    for (IdKind kind : IdKind.ALL) {
+      if (!store.recognizes(kind, of(kind))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** See {@link Findings#and}. */
@@ -71,10 +76,15 @@ public record IdFindings(List<Findings> byKind) {
     if (others.isEmpty()) {
       return this;
     }
-    return new IdFindings(
-        IdKind.ALL.stream()
-            .map(kind -> of(kind).and(others.stream().map(other -> other.of(kind)).toList()))
-            .toList());
+    List<Findings> joined = new ArrayList<>();
+    for (IdKind kind : IdKind.ALL) {
+      List<Findings> ofKind = new ArrayList<>();
+      for (IdFindings other : others) {
+        ofKind.add(other.of(kind));
+      }
+      joined.add(of(kind).and(ofKind));
+    }
+    return new IdFindings(List.copyOf(joined));
   }
 
   /** The IDs must be those that were looked up, or some of them. See {@link Store#prime}. */

@@ -203,7 +203,11 @@ public final class Store {
   }
 
   private long indexMergeBytes() {
-    return indexes.values().stream().mapToLong(DiskIndexStorage::mergingBytes).sum();
+    long bytes = 0;
+    for (DiskIndexStorage index : indexes.values()) {
+      bytes += index.mergingBytes();
+    }
+    return bytes;
   }
 
   /** How many records the duplicate indexes hold. */
@@ -294,12 +298,19 @@ public final class Store {
 
   /** What the merges that are under way have yet to write, and what waits in memory to be. */
   public long promisedBytes() {
-    long charges = chargesByKind.stream().mapToLong(Charges::unwritten).sum();
-    return workspace.promisedBytes()
-        + indexMergeBytes()
-        + indexes.values().stream().mapToLong(DiskIndexStorage::unwrittenBytes).sum()
-        + (long) (charges * Sizing.DISK_BYTES_PER_ID)
-        + spools.values().stream().mapToLong(SpillingSpool::unwrittenBytes).sum();
+    long ids = 0;
+    for (Charges charges : chargesByKind) {
+      ids += charges.unwritten();
+    }
+    long bytes =
+        workspace.promisedBytes() + indexMergeBytes() + (long) (ids * Sizing.DISK_BYTES_PER_ID);
+    for (DiskIndexStorage index : indexes.values()) {
+      bytes += index.unwrittenBytes();
+    }
+    for (SpillingSpool spool : spools.values()) {
+      bytes += spool.unwrittenBytes();
+    }
+    return bytes;
   }
 
   /** The time is the ledger's. */

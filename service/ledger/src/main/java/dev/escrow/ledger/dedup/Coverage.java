@@ -6,6 +6,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.proto.CoverageProto;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -24,7 +25,9 @@ public record Coverage(List<Positions> byRange) {
   }
 
   private static Coverage each(IntFunction<Positions> ofRange) {
-    return new Coverage(IntStream.range(0, RANGES).mapToObj(ofRange).toList());
+    var byRange = new Positions[RANGES];
+    Arrays.setAll(byRange, ofRange);
+    return new Coverage(List.of(byRange));
   }
 
   public Coverage max(Coverage other) {

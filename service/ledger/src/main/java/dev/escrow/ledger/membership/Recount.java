@@ -20,10 +20,10 @@ import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Voids;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Makes fenced sites' own-ID spending agree with those of their charges that have survived.
@@ -334,10 +334,11 @@ public final class Recount implements Component, RecountInput {
 
   @Override
   public List<Table> tables() {
-    return Stream.concat(
-            Stream.of(duplicates, aheadOfSums, overdrafts),
-            Arrays.stream(gathered).map(sums -> sums.table))
-        .toList();
+    List<Table> tables = new ArrayList<>(List.of(duplicates, aheadOfSums, overdrafts));
+    for (GatheredSums sums : gathered) {
+      tables.add(sums.table);
+    }
+    return tables;
   }
 
   @Override

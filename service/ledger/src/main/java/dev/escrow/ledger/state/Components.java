@@ -29,6 +29,17 @@ public final class Components {
     return byName.values().stream().flatMap(component -> component.tables().stream()).toList();
   }
 
+  /** A node asks this of each of its parts at every tick. */
+  long rowBytes() {
+    long bytes = 0;
+    for (Component component : byName.values()) {
+      for (Table table : component.tables()) {
+        bytes += table.rowBytes();
+      }
+    }
+    return bytes;
+  }
+
   public boolean wantTicks() {
     for (Component component : byName.values()) {
       if (component.wantsTicks()) {

@@ -66,7 +66,7 @@ public final class Snapshots {
 
   /** About the size of a full snapshot, going by its rows alone. */
   public long fullBytes() {
-    return components.tables().stream().mapToLong(Table::rowBytes).sum();
+    return components.rowBytes();
   }
 
   /** A full snapshot, which starts a new chain. Equal ledgers give equal bytes. */

@@ -6,7 +6,6 @@ import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.ChargeRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -40,9 +39,15 @@ final class PendingReports {
   /** Whether some slot's reports so far speak for only some of its ranges. */
   boolean awaitsSlices() {
     int[] rangesBySlot = new int[input.topology().slots()];
-    latest.values().forEach(report -> rangesBySlot[report.slot()] |= report.ranges());
-    return Arrays.stream(rangesBySlot)
-        .anyMatch(ranges -> ranges != 0 && ranges != ChargeRecord.ALL_RANGES);
+    for (IndexReport report : latest.values()) {
+      rangesBySlot[report.slot()] |= report.ranges();
+    }
+    for (int ranges : rangesBySlot) {
+      if (ranges != 0 && ranges != ChargeRecord.ALL_RANGES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes those for the next entry. The newest goes first, since it usually covers the others. */

@@ -17,7 +17,11 @@ public record EntryBatch(Position previous, List<Entry> entries) {
   }
 
   public long bytes() {
-    return entries.stream().mapToLong(Entry::bytes).sum();
+    long bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.bytes();
+    }
+    return bytes;
   }
 
   public boolean isEmpty() {

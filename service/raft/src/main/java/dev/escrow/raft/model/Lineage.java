@@ -58,7 +58,7 @@ public record Lineage(long committedIndex, List<Origin> origins) {
 
   /** The least that shows a fork at a committed index, of a term that this lineage has reached. */
   public Lineage at(long index) {
-    return new Lineage(index, originOf(index).stream().toList());
+    return new Lineage(index, originOf(index).map(List::of).orElse(List.of()));
   }
 
   /** Whether the two logs are known to have committed different entries at one index. */
@@ -70,7 +70,12 @@ public record Lineage(long committedIndex, List<Origin> origins) {
   }
 
   private Optional<Origin> originOf(long index) {
-    return origins.reversed().stream().filter(each -> each.opening().index() <= index).findFirst();
+    for (int i = origins.size() - 1; i >= 0; i--) {
+      if (origins.get(i).opening().index() <= index) {
+        return Optional.of(origins.get(i));
+      }
+    }
+    return Optional.empty();
   }
 
   public void write(Encoder out) {

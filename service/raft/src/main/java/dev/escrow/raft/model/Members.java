@@ -2,10 +2,10 @@ package dev.escrow.raft.model;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Some of a site's nodes, in order of their numbers. */
@@ -30,8 +30,11 @@ public record Members(List<Integer> nodes) {
   }
 
   public static Members ofBits(long bits) {
-    return new Members(
-        IntStream.range(0, Long.SIZE).filter(node -> (bits >> node & 1) != 0).boxed().toList());
+    List<Integer> nodes = new ArrayList<>();
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      nodes.add(Long.numberOfTrailingZeros(rest));
+    }
+    return new Members(nodes);
   }
 
   /** One bit for each node. */
@@ -77,7 +80,13 @@ public record Members(List<Integer> nodes) {
   }
 
   public Members where(Predicate<Integer> test) {
-    return new Members(nodes.stream().filter(test).toList());
+    List<Integer> kept = new ArrayList<>();
+    for (Integer node : nodes) {
+      if (test.test(node)) {
+        kept.add(node);
+      }
+    }
+    return kept.size() == nodes.size() ? this : new Members(kept);
   }
 
   public void write(Encoder out) {

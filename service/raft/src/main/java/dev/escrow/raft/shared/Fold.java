@@ -3,6 +3,7 @@ package dev.escrow.raft.shared;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.raft.shared.Item.Appoint;
+import dev.escrow.raft.shared.Item.Facts;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Numbered;
 import dev.escrow.raft.shared.Item.OfVault;
@@ -22,6 +23,9 @@ final class Fold {
   private final long[] records;
   private final Custody[] custodies;
   private long floor;
+
+  /** Those of all the parts together. */
+  private SiteFacts facts = SiteFacts.NONE;
 
   Fold(int parts) {
     this.parts = new PartState[parts];
@@ -58,6 +62,9 @@ final class Fold {
     }
     parts[part] = parts[part].after(item);
     records[part] += item instanceof PartRecord ? 1 : 0;
+    if (item instanceof Facts) {
+      combineFacts();
+    }
     return true;
   }
 
@@ -107,7 +114,11 @@ final class Fold {
   }
 
   SiteFacts facts() {
-    return Arrays.stream(parts).map(PartState::facts).reduce(SiteFacts::and).orElseThrow();
+    return facts;
+  }
+
+  private void combineFacts() {
+    facts = Arrays.stream(parts).map(PartState::facts).reduce(SiteFacts::and).orElseThrow();
   }
 
   boolean hasFacts() {
@@ -129,6 +140,7 @@ final class Fold {
     Arrays.setAll(fold.parts, part -> PartState.read(in, part));
     Arrays.setAll(fold.teams, part -> new Team(part, in.bits(), in.bits()));
     Arrays.setAll(fold.records, _ -> in.count());
+    fold.combineFacts();
     return fold;
   }
 }

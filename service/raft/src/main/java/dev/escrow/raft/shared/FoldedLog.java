@@ -56,8 +56,7 @@ final class FoldedLog {
   /** Takes the entry that the replica has just committed, and returns its items that count. */
   List<Item> apply(byte[] entry, Replica replica) {
     List<Item> counted = fold.apply(entry);
-    // A floor or a seal must not make the mark that calls for the next one.
-    if (!counted.stream().allMatch(item -> item instanceof Floor || item instanceof OfVault)) {
+    if (callsForMark(counted)) {
       unmarkedBytes += entry.length;
       if (unmarkedBytes >= markEveryBytes
           || host.loop().nanos() - markedNanos >= MARK_EVERY_NANOS) {
@@ -67,6 +66,16 @@ final class FoldedLog {
       }
     }
     return counted;
+  }
+
+  /** A floor or a seal must not make the mark that calls for the next one. */
+  private static boolean callsForMark(List<Item> counted) {
+    for (Item item : counted) {
+      if (!(item instanceof Floor || item instanceof OfVault)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private byte[] encoded() {

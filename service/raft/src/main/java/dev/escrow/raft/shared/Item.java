@@ -72,6 +72,14 @@ sealed interface Item {
     return 32 + (this instanceof PartRecord record ? record.bytes.length : 0);
   }
 
+  static long weightOf(Iterable<? extends Item> items) {
+    long weight = 0;
+    for (Item item : items) {
+      weight += item.weight();
+    }
+    return weight;
+  }
+
   default boolean isOf(int part) {
     return switch (this) {
       case Numbered it -> it.part() == part;

@@ -28,8 +28,8 @@ import dev.escrow.raft.shared.Note.Testimony;
 import dev.escrow.raft.shared.Note.WantCensus;
 import dev.escrow.raft.shared.Note.WantSettings;
 import dev.escrow.raft.shared.Note.Word;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** {@link Note}s as bytes. Their first byte tells them from Raft's messages on the same channel. */
 final class Notes {
@@ -139,12 +139,7 @@ final class Notes {
       case 4 -> new Testimony(in.below(parts), in.count(), in.word(), Sightings.read(in));
       case 5 ->
           new Bulletin(
-              in.count(),
-              in.word(),
-              in.flag(),
-              in.count(),
-              in.flag(),
-              IntStream.range(0, parts).mapToObj(_ -> readBeat(in)).toList());
+              in.count(), in.word(), in.flag(), in.count(), in.flag(), readBeats(in, parts));
       case 6 -> new Report(in.count(), in.blob());
       case 7 -> new Receipt(in.count(), in.word());
       case 8 -> new Bequest(in.count());
@@ -159,6 +154,14 @@ final class Notes {
 
   private static Ping readPing(Decoder in) {
     return new Ping(in.count(), in.word(), in.flag());
+  }
+
+  private static List<Beat> readBeats(Decoder in, int parts) {
+    Beat[] beats = new Beat[parts];
+    for (int part = 0; part < parts; part++) {
+      beats[part] = readBeat(in);
+    }
+    return List.of(beats);
   }
 
   private static Beat readBeat(Decoder in) {

@@ -142,7 +142,7 @@ final class Seat {
   }
 
   long unloggedBytes() {
-    return Stream.concat(noticed.stream(), waiting.stream()).mapToLong(Item::weight).sum();
+    return Item.weightOf(noticed) + Item.weightOf(waiting);
   }
 
   /** What a new sequencer is sent, since an operator may have given up the disks that had it. */

@@ -344,7 +344,11 @@ public final class SharedLog {
     if (!plannedFor.equals(raft.replica().members())) {
       reviewTeams();
     }
-    views.tick(teams).ifPresent(view -> feeds.values().forEach(it -> it.post(to -> to.see(view))));
+    if (!feeds.isEmpty()) {
+      views
+          .tick(teams)
+          .ifPresent(view -> feeds.values().forEach(it -> it.post(to -> to.see(view))));
+    }
     feeds.values().forEach(feed -> feed.tick(log.ready()));
     vault.tick();
     summarize();
@@ -414,11 +418,20 @@ public final class SharedLog {
   }
 
   private boolean anyPart(Predicate<PartStatus> test) {
-    return feeds.values().stream().map(Feed::status).anyMatch(test);
+    for (Feed feed : feeds.values()) {
+      if (test.test(feed.status())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long sumOfParts(ToLongFunction<PartStatus.Burden> figure) {
-    return feeds.values().stream().map(feed -> feed.status().burden()).mapToLong(figure).sum();
+    long sum = 0;
+    for (Feed feed : feeds.values()) {
+      sum += figure.applyAsLong(feed.status().burden());
+    }
+    return sum;
   }
 
   /** A node that kept less log would have to copy its own parts after a restart. */

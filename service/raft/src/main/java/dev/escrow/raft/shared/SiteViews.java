@@ -9,7 +9,6 @@ import dev.escrow.raft.model.ReplicatedLog.Restriction;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a {@link SiteView} a few times a second, and at once when something important changes. */
@@ -78,11 +77,15 @@ final class SiteViews {
   }
 
   private long leaders(int parts) {
-    IntStream primaries =
-        IntStream.range(0, parts).map(part -> folded.fold().part(part).primary().node());
-    return Members.of(IntStream.concat(primaries, IntStream.of(log.leader())).boxed().toList())
-        .without(NOBODY)
-        .bits();
+    long leaders = bitOf(log.leader());
+    for (int part = 0; part < parts; part++) {
+      leaders |= bitOf(folded.fold().part(part).primary().node());
+    }
+    return leaders;
+  }
+
+  private static long bitOf(int node) {
+    return node == NOBODY ? 0 : 1L << node;
   }
 
   private boolean isSuspended() {

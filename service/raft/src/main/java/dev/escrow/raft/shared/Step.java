@@ -1,6 +1,7 @@
 package dev.escrow.raft.shared;
 
 import dev.escrow.raft.model.Position;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,10 +12,16 @@ import java.util.List;
  */
 record Step(Position at, List<Item> items, long logBytes) {
   Step of(int part) {
-    return new Step(at, items.stream().filter(item -> item.isOf(part)).toList(), logBytes);
+    List<Item> own = new ArrayList<>();
+    for (Item item : items) {
+      if (item.isOf(part)) {
+        own.add(item);
+      }
+    }
+    return new Step(at, own, logBytes);
   }
 
   long weight() {
-    return items.stream().mapToLong(Item::weight).sum();
+    return Item.weightOf(items);
   }
 }

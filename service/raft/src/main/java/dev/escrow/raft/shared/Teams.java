@@ -60,6 +60,10 @@ record Teams(List<Team> byPart) {
   /** Whether at least so many of the members run fewer parts than this one. */
   boolean isHeavierThan(int count, Members members, int node) {
     int own = load(node);
-    return members.nodes().stream().filter(other -> load(other) < own).count() >= count;
+    int lighter = 0;
+    for (int i = 0; own > 0 && lighter < count && i < members.size(); i++) {
+      lighter += load(members.nodes().get(i)) < own ? 1 : 0;
+    }
+    return lighter >= count;
   }
 }

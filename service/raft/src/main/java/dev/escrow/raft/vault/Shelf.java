@@ -22,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,11 +132,15 @@ final class Shelf {
   }
 
   /** The tags of the catalogues of which nothing is lacking. */
-  Stream<Integer> complete() {
-    return catalogues.values().stream()
-        .filter(kept -> kept.lacking.isEmpty())
-        .filter(kept -> flaws.isEmpty() || !flaws.containsKey(ShelfFiles.nameOf(kept.catalogue)))
-        .map(kept -> kept.catalogue.id().tag());
+  List<Integer> complete() {
+    List<Integer> tags = new ArrayList<>();
+    for (var kept : catalogues.values()) {
+      if (kept.lacking.isEmpty()
+          && (flaws.isEmpty() || !flaws.containsKey(ShelfFiles.nameOf(kept.catalogue)))) {
+        tags.add(kept.catalogue.id().tag());
+      }
+    }
+    return tags;
   }
 
   @Nullable Catalogue catalogue(@Nullable Seal seal) {

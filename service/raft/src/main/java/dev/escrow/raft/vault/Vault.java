@@ -102,20 +102,28 @@ public final class Vault {
     List<Stock.Progress> spreads = new ArrayList<>();
     for (Bay bay : bays) {
       bay.tick();
-      bay.shelf.complete().forEach(tags::add);
+      tags.addAll(bay.shelf.complete());
       if (bay.spread != null) {
         spreads.add(bay.spread.progress());
       }
     }
     stock = new Stock(tags, spreads);
-    lackingTicks = bays.stream().anyMatch(Bay::lacksSeal) ? lackingTicks + 1 : 0;
+    boolean lacksSeal = false;
+    for (Bay bay : bays) {
+      lacksSeal |= bay.lacksSeal();
+    }
+    lackingTicks = lacksSeal ? lackingTicks + 1 : 0;
     isWhole = (isWhole && damagedFiles() == knownFlaws) || (node.isCurrent() && lackingTicks == 0);
     knownFlaws = damagedFiles();
     bays.get((int) (++ticks % bays.size())).shelf.checkNext();
   }
 
   private long damagedFiles() {
-    return bays.stream().mapToLong(bay -> bay.shelf.damagedFiles()).sum();
+    long files = 0;
+    for (Bay bay : bays) {
+      files += bay.shelf.damagedFiles();
+    }
+    return files;
   }
 
   private void hurryPatrols() {

@@ -14,6 +14,8 @@ import java.util.concurrent.Executor;
 final class IdleProcessors {
   private static final long READ_EVERY_NANOS = 100_000_000;
   private static final int READS_BETWEEN_LOOKS_FOR_PINNING = 50;
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final int processors;
   private final Executor reader;
@@ -46,9 +48,7 @@ final class IdleProcessors {
       pinnedLoad = pinned.read();
       readsUntilPinned = pinnedLoad.isPresent() ? 0 : READS_BETWEEN_LOOKS_FOR_PINNING;
     }
-    double load =
-        pinnedLoad.orElseGet(
-            () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+    double load = pinnedLoad.orElseGet(SYSTEM::getCpuLoad);
     if (load >= 0) {
       busyShare = Math.min(1, Math.max(load, (busyShare + load) / 2)); // A burst counts at once.
     }

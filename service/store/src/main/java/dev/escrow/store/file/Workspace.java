@@ -81,9 +81,11 @@ public sealed class Workspace permits IndexFolder {
 
   /** What the merges that are under way have yet to write. */
   public long promisedBytes() {
-    return expectedBytesByMerge.entrySet().stream()
-        .mapToLong(merge -> Math.max(0, merge.getValue() - merge.getKey().size()))
-        .sum();
+    long bytes = 0;
+    for (var merge : expectedBytesByMerge.entrySet()) {
+      bytes += Math.max(0, merge.getValue() - merge.getKey().size());
+    }
+    return bytes;
   }
 
   public long bytesExcept(Set<String> names) {
