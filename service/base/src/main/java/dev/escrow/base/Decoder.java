@@ -15,6 +15,12 @@ public final class Decoder {
     this.bytes = bytes;
   }
 
+  /** Begins at that place in the array. */
+  public Decoder(byte[] bytes, int position) {
+    this.bytes = bytes;
+    this.position = position;
+  }
+
   public boolean hasMore() {
     return position < bytes.length;
   }

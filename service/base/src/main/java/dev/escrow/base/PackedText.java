@@ -47,23 +47,30 @@ public final class PackedText {
       this(prefix, ending, ending.chars().map(PackedText::widthOf).sum());
     }
 
-    String decode(int middleLength, Decoder in) {
-      var text = new StringBuilder(prefix.length() + middleLength + ending.length()).append(prefix);
+    int lengthWith(int middleLength) {
+      return prefix.length() + middleLength + ending.length();
+    }
+
+    void decode(int middleLength, Decoder in, byte[] text, int from) {
+      int at = from;
+      for (int i = 0; i < prefix.length(); i++) {
+        text[at++] = (byte) prefix.charAt(i);
+      }
       for (int i = 0; i < middleLength; i++) {
-        text.append((char) in.tag());
+        text[at++] = (byte) in.tag();
       }
       long high = bits > Long.SIZE ? in.word() : 0;
       long low = bits > 0 ? in.word() : 0;
-      char[] end = ending.toCharArray();
-      for (int i = end.length - 1; i >= 0; i--) {
-        int width = widthOf(end[i]);
+      for (int i = ending.length() - 1; i >= 0; i--) {
+        char character = ending.charAt(i);
+        int width = widthOf(character);
         if (width != 0) {
-          end[i] = DIGITS.charAt((int) low & ((1 << width) - 1));
+          character = DIGITS.charAt((int) low & ((1 << width) - 1));
           low = low >>> width | high << -width;
           high >>>= width;
         }
+        text[at + i] = (byte) character;
       }
-      return text.append(end).toString();
     }
   }
 
@@ -197,6 +204,21 @@ public final class PackedText {
 
   public static String decode(Decoder in) {
     int head = in.below(Short.MAX_VALUE);
-    return FORMS[head % FORMS.length].decode(head / FORMS.length, in);
+    Form form = FORMS[head % FORMS.length];
+    byte[] text = new byte[form.lengthWith(head / FORMS.length)];
+    form.decode(head / FORMS.length, in, text, 0);
+    return new String(text, StandardCharsets.ISO_8859_1);
+  }
+
+  /** The same into an array, from that place on. Returns where the text ends. */
+  public static int decode(Decoder in, byte[] text, int from) {
+    int head = in.below(Short.MAX_VALUE);
+    Form form = FORMS[head % FORMS.length];
+    int end = from + form.lengthWith(head / FORMS.length);
+    if (end > text.length) {
+      throw new MalformedException("a text is too long");
+    }
+    form.decode(head / FORMS.length, in, text, from);
+    return end;
   }
 }

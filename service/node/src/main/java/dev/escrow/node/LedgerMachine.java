@@ -141,7 +141,7 @@ final class LedgerMachine implements StateMachine {
   }
 
   private void follow(Decoder in) {
-    Entry entry = Entry.decode(in);
+    Entry entry = Entry.decode(in, translator.keys());
     IdPrefetch.decode(EntryIds.of(entry), in).prime(store);
     long errorMinutes = MILLISECONDS.toMinutes(entry.wallMillis() - loop.wallMillis());
     if (Math.abs(errorMinutes) > FarLeader.MAX_CLOCK_ERROR_MINUTES && node.serving()) {

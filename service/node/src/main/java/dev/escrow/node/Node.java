@@ -434,7 +434,7 @@ public final class Node {
   }
 
   static long wallMillisOf(byte[] entry) {
-    return Entry.decode(new Decoder(entry)).wallMillis();
+    return Entry.wallMillisOf(new Decoder(entry));
   }
 
   /** For looking at only. */

@@ -197,7 +197,18 @@ public record Entry(
     return out.all(confirmations, confirmation -> confirmation.encode(out)).count(feedBytes);
   }
 
+  /** Reads no more of an entry than its time. */
+  public static long wallMillisOf(Decoder in) {
+    ProtocolVersion.check(in.tag(), "an entry of this site's log");
+    var _ = in.count();
+    return in.signed();
+  }
+
   public static Entry decode(Decoder in) {
+    return decode(in, null);
+  }
+
+  public static Entry decode(Decoder in, RequestCodec.@Nullable Keys keys) {
     int version = ProtocolVersion.check(in.tag(), "an entry of this site's log");
     long elapsedMillis = in.count();
     long wallMillis = in.signed();
@@ -212,7 +223,7 @@ public record Entry(
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
-        RequestCodec.decode(in),
+        RequestCodec.decode(in, version >= ProtocolVersion.FOURTH ? keys : null),
         in.oneOf(Disks.ALL),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),

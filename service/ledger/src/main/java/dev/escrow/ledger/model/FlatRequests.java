@@ -1,6 +1,7 @@
 package dev.escrow.ledger.model;
 
 import static dev.escrow.ledger.model.RequestCodec.ALL_FLAGS;
+import static dev.escrow.ledger.model.RequestCodec.KEYLESS;
 import static dev.escrow.ledger.model.RequestCodec.MINTED;
 import static dev.escrow.ledger.model.RequestCodec.ONE_UNIT;
 import static dev.escrow.ledger.model.RequestCodec.PLAIN;
@@ -50,7 +51,7 @@ public final class FlatRequests extends AbstractList<Request> {
   private int joinedBytes;
   private long lastMintedMillis;
 
-  FlatRequests(Decoder in) {
+  FlatRequests(Decoder in, RequestCodec.@Nullable Keys keys) {
     bytes = in.array();
     start = in.position();
     int size = in.below(bytes.length - start);
@@ -59,19 +60,35 @@ public final class FlatRequests extends AbstractList<Request> {
     words = new long[WORDS * size];
     made = new Request[size];
     for (int i = 0; i < size; i++) {
-      int flags = in.below(ALL_FLAGS + 1);
+      int flags = in.below(keys == null ? KEYLESS : ALL_FLAGS + 1);
       if ((flags & PLAIN) == 0) {
         Request other = Request.decode(in);
         made[i] = other;
         others.add(other);
       } else {
-        readPlain(i, flags, in);
+        if ((flags & KEYLESS) == 0) {
+          readKeysAndLabel(i, flags, in);
+        } else {
+          readKeylessLabel(i, flags, in, keys);
+        }
+        readRest(i, flags, in);
       }
     }
     end = in.position();
   }
 
-  private void readPlain(int i, int flags, Decoder in) {
+  private void readKeylessLabel(int i, int flags, Decoder in, RequestCodec.@Nullable Keys keys) {
+    if (keys == null || (flags & REPEATED_ACCOUNT) != 0) {
+      throw new MalformedException("a redemption lacks its keys");
+    }
+    int labelStart = in.skipBlob();
+    setLabel(i, labelStart, in.position() - labelStart);
+    var label = new Decoder(bytes, labelStart);
+    accounts[i] = keys.account(i, label);
+    ids[i] = keys.redemption(i, accounts[i], label);
+  }
+
+  private void readKeysAndLabel(int i, int flags, Decoder in) {
     if ((flags & REPEATED_ACCOUNT) == 0) {
       accounts[i] = Key.decode(in);
       int labelStart = in.skipBlob();
@@ -85,6 +102,9 @@ public final class FlatRequests extends AbstractList<Request> {
       readLabelAfter(earlier, i, in);
     }
     ids[i] = new Key(in.word(), in.checksum());
+  }
+
+  private void readRest(int i, int flags, Decoder in) {
     int at = WORDS * i;
     words[at + MINTED_FOR] = RequestId.OWN;
     if ((flags & MINTED) != 0) {

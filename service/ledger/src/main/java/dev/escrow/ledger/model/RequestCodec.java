@@ -3,6 +3,7 @@ package dev.escrow.ledger.model;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the requests of one entry. A large site copies each of these bytes to up to 60 nodes, so
@@ -18,7 +19,21 @@ public final class RequestCodec {
 
   static final int MINTED = 4;
   static final int ONE_UNIT = 8;
-  static final int ALL_FLAGS = PLAIN | REPEATED_ACCOUNT | MINTED | ONE_UNIT;
+
+  /** The account's key and the ID's are left out, and come from the {@link Keys}. Version 14. */
+  static final int KEYLESS = 16;
+
+  static final int ALL_FLAGS = PLAIN | REPEATED_ACCOUNT | MINTED | ONE_UNIT | KEYLESS;
+
+  /** Gives the keys that an entry leaves out. Each method may read the next text of the label. */
+  public interface Keys {
+    /**
+     * @param place the redemption's, among the entry's requests
+     */
+    Key account(int place, Decoder label);
+
+    Key redemption(int place, Key account, Decoder label);
+  }
 
   private RequestCodec() {}
 
@@ -31,6 +46,13 @@ public final class RequestCodec {
   }
 
   public static FlatRequests decode(Decoder in) {
-    return new FlatRequests(in);
+    return decode(in, null);
+  }
+
+  /**
+   * @param keys may be null if no request is keyless
+   */
+  public static FlatRequests decode(Decoder in, @Nullable Keys keys) {
+    return new FlatRequests(in, keys);
   }
 }

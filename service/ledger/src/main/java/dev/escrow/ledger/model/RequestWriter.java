@@ -1,10 +1,12 @@
 package dev.escrow.ledger.model;
 
+import static dev.escrow.ledger.model.RequestCodec.KEYLESS;
 import static dev.escrow.ledger.model.RequestCodec.MINTED;
 import static dev.escrow.ledger.model.RequestCodec.ONE_UNIT;
 import static dev.escrow.ledger.model.RequestCodec.PLAIN;
 import static dev.escrow.ledger.model.RequestCodec.REPEATED_ACCOUNT;
 
+import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import java.util.Arrays;
 
@@ -16,7 +18,11 @@ public final class RequestWriter {
    */
   private static final int MOST_SHARED_LABEL_BYTES = 20;
 
+  /** For the same reason, a shorter label than this keeps its keys. */
+  private static final int LEAST_KEYLESS_LABEL_BYTES = 14;
+
   private final Encoder out;
+  private final boolean omitsKeys;
 
   /** Those that have come as objects. */
   private final PlainRedemptions singles = new PlainRedemptions(0);
@@ -33,6 +39,14 @@ public final class RequestWriter {
 
   /** Exactly so many requests must then be added. */
   public RequestWriter(int count, Encoder out) {
+    this(count, out, /* omitsKeys= */ false);
+  }
+
+  /**
+   * @param omitsKeys whether to leave out those that a reader can make from a batch's labels
+   */
+  public RequestWriter(int count, Encoder out, boolean omitsKeys) {
+    this.omitsKeys = omitsKeys;
     this.out = out.count(count);
     latest = new int[4 * Integer.highestOneBit(count)];
     sources = new PlainRedemptions[count];
@@ -42,32 +56,42 @@ public final class RequestWriter {
   public void add(Request request) {
     if (PlainRedemptions.canHold(request)) {
       singles.add((Request.Redeem) request);
-      add(singles, singles.size() - 1, request.ageMillis());
+      add(singles, singles.size() - 1, request.ageMillis(), /* mayOmitKeys= */ false);
     } else {
       request.encode(out.tag(0));
       place++;
     }
   }
 
+  /** Adds one of a batch, whose keys are the fingerprints of the names in its label. */
   public void add(PlainRedemptions source, int i, long ageMillis) {
+    add(source, i, ageMillis, omitsKeys);
+  }
+
+  private void add(PlainRedemptions source, int i, long ageMillis, boolean mayOmitKeys) {
     int earlier = takeLatestPlace(source, i);
+    int start = source.labelStart(i);
+    boolean keyless =
+        mayOmitKeys && earlier < 0 && source.labelEnd(i) - start >= LEAST_KEYLESS_LABEL_BYTES;
     boolean minted = source.isMinted(i);
     long units = source.units(i);
     out.tag(
         PLAIN
             | (earlier >= 0 ? REPEATED_ACCOUNT : 0)
             | (minted ? MINTED : 0)
-            | (units == 1 ? ONE_UNIT : 0));
-    int start = source.labelStart(i);
-    if (earlier < 0) {
-      out.word(source.accountHigh(i)).word(source.accountLow(i));
-    } else {
+            | (units == 1 ? ONE_UNIT : 0)
+            | (keyless ? KEYLESS : 0));
+    if (earlier >= 0) {
       int shared = sharedLabelBytes(source, i, sources[earlier], indexes[earlier]);
       out.count(place - earlier - 1).count(shared);
       start += shared;
+    } else if (!keyless) {
+      out.word(source.accountHigh(i)).word(source.accountLow(i));
     }
     out.blob(source.labelBytes(), start, source.labelEnd(i) - start);
-    out.word(source.idHigh(i)).checksum(source.idLow(i));
+    if (!keyless) {
+      out.word(source.idHigh(i)).checksum(source.idLow(i));
+    }
     if (minted) {
       out.count(source.mintedFor(i)).anySigned(source.mintedMillis(i) - mintedMillis);
       mintedMillis = source.mintedMillis(i);
@@ -77,6 +101,23 @@ public final class RequestWriter {
     }
     out.count(ageMillis);
     place++;
+  }
+
+  /** Reads back what it has written. It knows the keys that it left out, so it hashes nothing. */
+  public FlatRequests take() {
+    return RequestCodec.decode(
+        new Decoder(out.take()),
+        new RequestCodec.Keys() {
+          @Override
+          public Key account(int at, Decoder label) {
+            return sources[at].account(indexes[at]);
+          }
+
+          @Override
+          public Key redemption(int at, Key account, Decoder label) {
+            return sources[at].idKey(indexes[at]);
+          }
+        });
   }
 
   /** Returns the place of an earlier redemption from the same account, or -1. */

@@ -15,11 +15,11 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
-import dev.escrow.ledger.model.RequestCodec;
 import dev.escrow.ledger.model.RequestWriter;
 import dev.escrow.ledger.model.View;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Teams;
 import dev.escrow.node.dedup.IndexHost;
 import dev.escrow.node.dedup.IndexRouter;
 import dev.escrow.node.detector.LinkStateTable;
@@ -68,6 +68,10 @@ public final class Leader {
   private final int self;
   private final int sites;
   private final boolean isUndivided;
+
+  /** Most of the nodes only keep this part's entries, and their bytes cost more than hashing. */
+  private final boolean savesBytes;
+
   private final long term;
   private final long electedNanos;
   private final long electedMillis;
@@ -166,6 +170,10 @@ public final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     isUndivided = cluster.parts() == 1;
+    savesBytes =
+        !isUndivided
+            && cluster.members().get(self).size() >= 2 * Teams.SIZE
+            && !loop.hasSpareProcessors();
     term = log.term();
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
@@ -566,12 +574,15 @@ public final class Leader {
     List<Attempt> batch = admit(ready, now);
     int calls = Attempt.callsOf(batch);
     int fresh = 0;
-    var writer = new RequestWriter(calls, out);
+    int version = acceptance.propose();
+    boolean omitsKeys =
+        savesBytes && Math.min(version, ledger.activeVersion()) >= ProtocolVersion.FOURTH;
+    var writer = new RequestWriter(calls, out, omitsKeys);
     for (Attempt attempt : batch) {
       fresh += attempt.priority == Priority.FRESH ? attempt.calls() : 0;
       attempt.enter(writer, ageMillis(attempt, now), ledger.activeVersion());
     }
-    List<Request> requests = RequestCodec.decode(new Decoder(out.take()));
+    List<Request> requests = writer.take();
 
     long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
     Entry entry =
@@ -591,7 +602,7 @@ public final class Leader {
             ready.reports(),
             stale.takeConfirmations(now),
             replicas.feedBytes(),
-            acceptance.propose(),
+            version,
             followsLoss);
     proposedView = view();
     followsLoss = false;

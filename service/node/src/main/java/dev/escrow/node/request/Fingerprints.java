@@ -1,6 +1,9 @@
 package dev.escrow.node.request;
 
+import dev.escrow.base.Decoder;
+import dev.escrow.base.PackedText;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.RequestCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * be unable to find a pair: each is the first half of a SHA-256 that begins with the cluster's
  * secret. Most inputs fit in one of its blocks.
  */
-final class Fingerprints {
+final class Fingerprints implements RequestCodec.Keys {
   private static final byte ACCOUNT = 0;
   private static final byte PURCHASE = 1;
   private static final byte REDEMPTION = 2;
@@ -65,6 +68,16 @@ final class Fingerprints {
     return HASHER.get().hash(account, WITHDRAWAL, id).shortened();
   }
 
+  @Override
+  public Key account(int place, Decoder label) {
+    return HASHER.get().hash(secret, ACCOUNT, label);
+  }
+
+  @Override
+  public Key redemption(int place, Key account, Decoder label) {
+    return HASHER.get().hash(account, REDEMPTION, label).shortened();
+  }
+
   private static final class Hasher {
     private final MessageDigest sha256 = sha256();
     private final byte[] bytes = new byte[512];
@@ -72,11 +85,19 @@ final class Fingerprints {
 
     @SuppressWarnings("deprecation") // That getBytes is right for ASCII, and makes no array.
     Key hash(Key secret, byte kind, String ascii) {
+      ascii.getBytes(0, ascii.length(), bytes, KIND_AT + 1);
+      return hashThrough(KIND_AT + 1 + ascii.length(), secret, kind);
+    }
+
+    Key hash(Key secret, byte kind, Decoder packed) {
+      return hashThrough(PackedText.decode(packed, bytes, KIND_AT + 1), secret, kind);
+    }
+
+    private Key hashThrough(int end, Key secret, byte kind) {
       WORDS.set(bytes, 0, secret.high());
       WORDS.set(bytes, Long.BYTES, secret.low());
       bytes[KIND_AT] = kind;
-      ascii.getBytes(0, ascii.length(), bytes, KIND_AT + 1);
-      sha256.update(bytes, 0, KIND_AT + 1 + ascii.length());
+      sha256.update(bytes, 0, end);
       try {
         sha256.digest(bytes, 0, bytes.length);
       } catch (DigestException e) {

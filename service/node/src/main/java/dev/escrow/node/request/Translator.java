@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
+import dev.escrow.ledger.model.RequestCodec;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
@@ -89,6 +90,11 @@ public final class Translator {
 
   public Key account(String name) {
     return fingerprints.account(name);
+  }
+
+  /** For the redemptions that an entry has without their keys. */
+  public RequestCodec.Keys keys() {
+    return fingerprints;
   }
 
   /** Whether it is a valid redemption that asks for nothing special. */
