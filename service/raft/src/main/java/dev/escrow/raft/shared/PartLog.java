@@ -56,6 +56,9 @@ public final class PartLog implements ReplicatedLog {
   private static final int ABSTAIN_TICKS = 10;
   private static final int EXPLAIN_AFTER_TICKS = 400;
 
+  /** An image grows slowly, and to measure it visits every table. */
+  private static final int MEASURE_IMAGE_TICKS = 16;
+
   private record Reign(int leader, long term, boolean leads) {}
 
   private final Host host;
@@ -84,6 +87,7 @@ public final class PartLog implements ReplicatedLog {
 
   private long readBytes;
   private long reportedBytes;
+  private long imageBytes;
   private boolean isYielding;
   private boolean isCaughtUp;
 
@@ -147,6 +151,7 @@ public final class PartLog implements ReplicatedLog {
     appliedAt = readAt;
     readBytes = 0;
     reportedBytes = 0;
+    imageBytes = machine.imageBytes();
     site.post(to -> to.follow(next, checkpoint.lineage(), isCopied));
     report();
     announce();
@@ -307,6 +312,9 @@ public final class PartLog implements ReplicatedLog {
     announce();
     reportToPrimary();
     waitingTicks = hearsSite() && leader() == NOBODY ? waitingTicks + 1 : 0;
+    if (ticks % MEASURE_IMAGE_TICKS == 0) {
+      imageBytes = machine.imageBytes();
+    }
     report();
   }
 
@@ -371,7 +379,7 @@ public final class PartLog implements ReplicatedLog {
             isCaughtUp,
             volunteers,
             primacy != null,
-            PartStatus.Burden.of(machine));
+            PartStatus.Burden.of(machine, imageBytes));
     site.post(to -> to.report(status));
   }
 

@@ -33,9 +33,9 @@ record PartStatus(
       boolean hasOtherDuty) {
     static final Burden NONE = new Burden(0, 0, false, false, false, false);
 
-    static Burden of(StateMachine machine) {
+    static Burden of(StateMachine machine, long imageBytes) {
       return new Burden(
-          machine.imageBytes(),
+          imageBytes,
           machine.promisedBytes(),
           machine.congested(),
           machine.cannotWaitForSpace(),
