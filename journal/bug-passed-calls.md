@@ -25,4 +25,6 @@ A call that awaits a decision goes to the next deputy with its first date and st
 **Cost.** Each node notes each part's progress with every entry and bulletin, and keeps up to 1,024 such marks for each. Replies to stamped calls take one more turn of the part's loop, and about 15 bytes. The libraries' dated calls are passed as before. None of this was timed.
 A plain write at a node that lags in the log counts as that old, until the first reply.
 
+**What is left.** We asked for a 404 at a node of the team, and redeemed 10 ms later at one outside it. All 30 own and local IDs were charged, but 5 of 10 that another site decides were `unavailable`. The known issues have that case for any node of a divided cluster (`PartsTest`).
+
 **Tests.** The four of `CallersOutsideATeamTest` failed before.

@@ -364,7 +364,8 @@ final class LedgerParts {
             writeOffEvents,
             retirement,
             refunds,
-            freezes);
+            freezes,
+            staleness);
     indexPort =
         new IndexPort(
             site, redemptionIds, claims, steward, reads, voids, refundDebts, recount, settlement);

@@ -16,6 +16,7 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.LateRefusals;
 import dev.escrow.ledger.holder.RecheckReplies;
 import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
 import dev.escrow.ledger.membership.Quorum;
@@ -64,7 +65,8 @@ record MessageRouter(
     WriteOffEvents writeOffEvents,
     Retirement retirement,
     Refunds refunds,
-    Freezes freezes) {
+    Freezes freezes,
+    Staleness staleness) {
   /** A hint that the message, which is about an account with this prefix, will soon come. */
   void expect(Message message, int prefix) {
     switch (message) {
@@ -157,7 +159,10 @@ record MessageRouter(
         writeOffEvents.onChanged(m.account());
       }
       case Message.WriteOffListed m -> writeOffEvents.onListed(m);
-      case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
+      case Message.SetFreeze m -> {
+        freezes.onSetFreeze(from, m);
+        staleness.noteFreeze();
+      }
       case Message.FrozenAccounts m -> freezes.onFrozenAccounts(m);
       case Message.FreezeState m -> freezes.onFreezeState(from, m);
       case Message.Expiring m -> sales.onExpiring(m);

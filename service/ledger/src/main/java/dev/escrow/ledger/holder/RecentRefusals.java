@@ -100,6 +100,11 @@ public final class RecentRefusals implements Component {
     return nowMillis < expected.getOrDefault(id, 0L);
   }
 
+  /** For an answer that overtakes calls as a refusal does, but is noted elsewhere. */
+  void addNews() {
+    news = true;
+  }
+
   public boolean takeNews() {
     boolean any = news;
     news = false;

@@ -114,6 +114,11 @@ public final class Staleness {
     }
   }
 
+  /** Until a follower hears of this entry, it dates the opposite order from before it. */
+  public void noteFreeze() {
+    recent.addNews();
+  }
+
   /** Lookups are undecided for a moment, so that they cannot turn the purchase back for ever. */
   public void noteTurnedBack(Request.Purchase purchase) {
     recent.expect(purchase.id().key(), purchase.madeAt() != site.self, site.nowMillis);
