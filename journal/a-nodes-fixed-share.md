@@ -78,6 +78,23 @@ So primaries, relays and the sequencer gain, a backup of one part breaks even, a
 
 A call that is alone in its batch keeps its keys. `KeylessEntriesTest` shows that a successor knows every form of ID, and that nothing changes before version 14.
 
+## All three together
+
+A lone site of 20 real nodes ran on eight shared cores, with two parts, TLS and 8,000 calls a second for 60 s. Each column is one run on full cores, with the compilers still at work, so only the methods' rows and the disk's mean much.
+
+| | Before | After |
+|---|--:|--:|
+| `Burden.of`, % of a core on the mean node | 0.57 | 0.14 |
+| All streams | 2.16 | 0.85 |
+| Reading an entry's requests, with any hashing | 0.05 | 0.22 |
+| Answering probes | 0.06 | 0.03 |
+| The loop | 14.8 | 14.2 |
+| The whole process | 33.8 | 30.1 |
+| Disk bytes for each call, on all nodes | 3,688 | 3,191 |
+| Late, mostly in the audit | 89,296 | 73,353 |
+| Unsettled, in the audit | 57 | 2 |
+| Overspent, lost, charged twice or wrongly refused | 0 | 0 |
+
 ## What was left alone
 
 - **The log's writes.** A frame is written once. Until files are recycled, zeros go ahead of frames under 64 KB, which doubles the pages written but spares the syncs. We did not try without them. The 0.6% on a node with no duty is 1.8 ns a byte, and the rest on backups and fronts is mostly their stores' files.
