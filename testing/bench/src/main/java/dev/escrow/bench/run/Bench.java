@@ -33,6 +33,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,6 +192,7 @@ public final class Bench {
       Instant began = Instant.now();
       generator.awaitOpened();
       Duration opening = Duration.between(began, Instant.now());
+      List<Endpoint> nodes = shareOf(endpoints(cluster, credentials), shard);
       Instant earliest = Instant.now().plus(QUIET);
       Instant start = agreedStart == null ? earliest : agreedStart;
       if (agreedStart == null && shard.count() > 1) {
@@ -210,7 +212,6 @@ public final class Bench {
           CompletableFuture.runAsync(
               () -> play(faults, lookout, startNanos),
               Thread.ofPlatform().name("faults").daemon()::start);
-      var nodes = endpoints(cluster, credentials).stream().flatMap(List::stream).toList();
       try (var meter = new Meter(nodes, fromOutside, startNanos)) {
         strikes(startNanos).stream().map(Strike::nanos).distinct().forEach(meter::readBefore);
         var duringLoad = meter.riseUntil(endNanos);
@@ -230,6 +231,14 @@ public final class Bench {
             generator.collapsed());
       }
     }
+  }
+
+  /** Each machine reads only some nodes' counters, since hundreds of handshakes would stall it. */
+  private static List<Endpoint> shareOf(List<List<Endpoint>> sites, Shard shard) {
+    List<Endpoint> all = sites.stream().flatMap(List::stream).toList();
+    return IntStream.iterate(shard.index(), at -> at < all.size(), at -> at + shard.count())
+        .mapToObj(all::get)
+        .toList();
   }
 
   private Outcome outcome(Shard shard, Measured found, List<String> mishaps, List<String> notes) {

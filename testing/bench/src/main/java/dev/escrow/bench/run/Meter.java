@@ -33,6 +33,8 @@ final class Meter implements AutoCloseable {
   Meter(List<Endpoint> nodes, Supplier<Map<String, Double>> fromOutside, long startNanos) {
     this.nodes = nodes;
     this.fromOutside = fromOutside;
+    // This opens the connections, whose handshakes would otherwise meet the start of the load.
+    thread.execute(this::metricsOfEach);
     readBefore(startNanos);
   }
 
@@ -56,16 +58,21 @@ final class Meter implements AutoCloseable {
   private Map<String, Double> read() {
     Map<String, Double> outside = fromOutside.get();
     note(this, outside);
-    var readings =
-        nodes.stream()
-            .map(node -> CompletableFuture.supplyAsync(node::metrics, Thread::startVirtualThread))
-            .toList();
+    List<Map<String, Double>> readings = metricsOfEach();
     for (int i = 0; i < nodes.size(); i++) {
-      Map<String, Double> reading = new HashMap<>(readings.get(i).join());
+      Map<String, Double> reading = new HashMap<>(readings.get(i));
       reading.keySet().removeAll(outside.keySet());
       note(nodes.get(i), reading);
     }
     return Map.copyOf(risen);
+  }
+
+  private List<Map<String, Double>> metricsOfEach() {
+    var readings =
+        nodes.stream()
+            .map(node -> CompletableFuture.supplyAsync(node::metrics, Thread::startVirtualThread))
+            .toList();
+    return readings.stream().map(CompletableFuture::join).toList();
   }
 
   private void note(Object source, Map<String, Double> reading) {

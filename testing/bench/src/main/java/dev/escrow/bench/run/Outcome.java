@@ -1,5 +1,7 @@
 package dev.escrow.bench.run;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.workload.faults.Timeline;
@@ -19,7 +21,7 @@ import java.util.stream.IntStream;
  * All that one machine found in a run. It can travel as a file, to be merged with the others'.
  *
  * @param run tells apart runs whose outcomes must not be merged
- * @param costs the whole cluster's, by metric; every machine measures the same
+ * @param costs by metric, of the shard's share of the nodes
  * @param openingMillis how long the opening purchases took
  * @param failoverMillis how long a site said yes to nobody, for each failure of a leader
  * @param mishaps a collapse, nodes that crashed and faults that did not take, any of which fails
@@ -69,7 +71,9 @@ public record Outcome(
         first.run,
         Shard.WHOLE,
         parts.stream().map(Outcome::results).reduce(Results::plus).orElseThrow(),
-        first.costs,
+        parts.stream()
+            .flatMap(part -> part.costs.entrySet().stream())
+            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum)),
         parts.stream().mapToLong(Outcome::openingMillis).max().orElseThrow(),
         parts.stream().mapToLong(Outcome::longestStallMillis).max().orElseThrow(),
         first.failoverMillis,
@@ -85,7 +89,7 @@ public record Outcome(
 
   public Report report(Workload workload) {
     requireRun(describe(workload));
-    // A shard's requests are only some of those that the costs were for.
+    // A shard's requests are not those that its costs were for.
     var cluster = new Costs(shard.equals(Shard.WHOLE) ? costs : Map.of());
     var report = new Report(workload, results, new Timeline(workload), cluster);
     ObjectNode json = report.tree().put("passed", passed());
