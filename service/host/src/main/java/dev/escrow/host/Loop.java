@@ -25,6 +25,14 @@ public interface Loop {
   double idleProcessors();
 
   /**
+   * How many processors the host of a virtual machine has withheld from it, on average, in the last
+   * two seconds. They may have counted as idle.
+   */
+  default double stolenProcessors() {
+    return 0;
+  }
+
+  /**
    * The processor time that this machine takes for a fixed piece of work, or 0 if that is not known
    * yet. It serves only to compare machines, so it is less for one that has several processors. It
    * changes only when the difference lasts.

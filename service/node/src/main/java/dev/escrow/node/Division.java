@@ -10,6 +10,7 @@ import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.StandIns;
 import dev.escrow.node.config.Teams;
+import dev.escrow.node.exchange.Exchanges;
 import dev.escrow.node.feed.FeedRoom;
 import dev.escrow.node.leader.FileSettings;
 import dev.escrow.node.parts.Deputy;
@@ -63,6 +64,7 @@ final class Division implements Contacts {
   private final Deputy deputy;
   private final Herald herald;
   private final Porter porter;
+  private final Exchanges exchanges;
   private final AtomicReferenceArray<FeedRoom.Use> feedUses;
   private final SiteGate gate;
   private final Finisher finisher;
@@ -116,6 +118,15 @@ final class Division implements Contacts {
     herald = new Herald(site, networks, shared, () -> this.cluster, standIns);
     porter = new Porter(site, networks, shared, () -> this.cluster, this::refuses);
     networks.onAbsentPart(porter::receive);
+    exchanges =
+        new Exchanges(
+            site,
+            parts,
+            cluster.datagramBytes(),
+            this::refuses,
+            (part, from, datagram) -> networks.deliver(part, from, Channel.EXPRESS, datagram));
+    networks.offerDatagramsTo(exchanges::take);
+    shared.onBeats(exchanges::advise);
     feedUses =
         new AtomicReferenceArray<>(eachPart(_ -> FeedRoom.Use.NONE).toArray(FeedRoom.Use[]::new));
     finisher = new Finisher(site, () -> this.cluster, shared.log()::leads, this::toPart);
@@ -166,6 +177,7 @@ final class Division implements Contacts {
     site.network().listen(Channel.CALLS, this::receive);
     site.network().onPeerExit(errands::noteExit);
     passers.forEach(passer -> site.network().onPeerExit(passer::noteExit));
+    exchanges.start();
     errands.start();
     herald.start();
     finisher.start();
@@ -222,6 +234,8 @@ final class Division implements Contacts {
   private void hearOwnPart(Node node) {
     noteAccepted(node.followAcceptance(accepted.get()));
     gate.noteRetirement(node.part(), node.ledger().retirement());
+    // The callers of a partitioned site have no time to spare.
+    exchanges.allow(node.part(), node.ledger().view().cut() == 0);
   }
 
   private void noteAccepted(int version) {

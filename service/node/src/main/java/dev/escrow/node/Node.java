@@ -28,6 +28,7 @@ import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.feed.FeedReader;
 import dev.escrow.node.feed.FeedRoom;
+import dev.escrow.node.front.ClientPace;
 import dev.escrow.node.front.Forwarding;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
@@ -472,7 +473,8 @@ public final class Node {
    */
   public long batchGapNanos() {
     long recordGapNanos = leader != null ? leader.entryGap().nanos() : forwarding.gapNanos();
-    return Math.max(intake.batchGapNanos(), cluster.parts() > 1 ? recordGapNanos / 2 : 0);
+    return Math.max(
+        intake.batchGapNanos(), cluster.parts() > 1 ? ClientPace.beside(recordGapNanos) : 0);
   }
 
   /** See {@link ReplicatedLog#fronts}. */

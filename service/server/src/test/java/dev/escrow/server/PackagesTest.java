@@ -27,7 +27,7 @@ class PackagesTest {
               module("server", "grpc http ingress migrate peer security machine config"),
               module(
                   "node",
-                  "parts feed front leader lookup status wan dedup detector wire request pace config"),
+                  "parts exchange feed front leader lookup status wan dedup detector wire request pace config"),
               module("store", "dedup ids lsm spool file"),
               List.of("raft.shared", "raft.vault"),
               module("raft", "replication election consensus recovery snapshot wal wire model"),

@@ -54,6 +54,9 @@ public final class IndexRouter {
   /** The same for records that a site only stores. */
   private static final long COPIES_SPACING_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A primary whose records are this far apart is busy, and could log reports no more often. */
+  private static final long SLOW_GAP_NANOS = MILLISECONDS.toNanos(15);
+
   /** So few records cross a link in its first window, no slower than the question for them. */
   private static final long FEW_RECORDS = 128;
 
@@ -324,7 +327,12 @@ public final class IndexRouter {
     if (ledger.topology().stewardOfSlot(slot) != self) {
       return COPIES_SPACING_NANOS;
     }
-    return choice.isBackup(slot, node) ? BACKUP_SPACING_NANOS : FIRST_SPACING_NANOS;
+    // It moves in steps, since a replica is polled whenever its spacing changes.
+    boolean isSlow = log.cadence().map(it -> it.gapNanos() >= SLOW_GAP_NANOS).orElse(false);
+    if (choice.isBackup(slot, node)) {
+      return isSlow ? COPIES_SPACING_NANOS : BACKUP_SPACING_NANOS;
+    }
+    return isSlow ? SLOW_GAP_NANOS : FIRST_SPACING_NANOS;
   }
 
   private void open(NodeId author, Letter letter) {

@@ -22,6 +22,8 @@ public final class ClientPace {
   private static final long SHORTEST_NANOS = Millis.toNanos(4);
   private static final long LONGEST_NANOS = Millis.toNanos(24);
 
+  private static final long BUSY_RECORD_GAP_NANOS = Millis.toNanos(16);
+
   private final Loop loop;
   private long reviewedNanos;
   private long batches;
@@ -30,6 +32,17 @@ public final class ClientPace {
   public ClientPace(Loop loop) {
     this.loop = loop;
     reviewedNanos = loop.nanos();
+  }
+
+  /**
+   * The least gap in a divided site whose records are so far apart. That is half as long while its
+   * machines have time to spare, and as long once they have none.
+   */
+  public static long beside(long recordGapNanos) {
+    return Math.clamp(
+        recordGapNanos * recordGapNanos / BUSY_RECORD_GAP_NANOS,
+        recordGapNanos / 2,
+        recordGapNanos);
   }
 
   public void noteBatch(long nowNanos) {

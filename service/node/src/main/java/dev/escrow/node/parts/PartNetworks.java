@@ -28,6 +28,12 @@ public final class PartNetworks {
     void receive(int part, NodeId from, Channel channel, byte[] message);
   }
 
+  /** Another way for the parts' datagrams to other sites. */
+  public interface Carrier {
+    /** Returns false if the datagram must go straight. */
+    boolean take(int part, NodeId to, byte[] datagram);
+  }
+
   private final Host host;
   private final int parts;
 
@@ -35,6 +41,7 @@ public final class PartNetworks {
   private final @Nullable Share[] shares;
 
   private Doorstep doorstep = (_, _, _, _) -> {};
+  private Carrier carrier = (_, _, _) -> false;
 
   /** On the host's loop, like all of this class's own methods. */
   public PartNetworks(Host host, int parts) {
@@ -54,6 +61,10 @@ public final class PartNetworks {
 
   public void onAbsentPart(Doorstep next) {
     doorstep = next;
+  }
+
+  public void offerDatagramsTo(Carrier next) {
+    carrier = next;
   }
 
   public Network ofSite() {
@@ -111,6 +122,11 @@ public final class PartNetworks {
       return;
     }
     byte[] message = Arrays.copyOf(tagged, Math.max(0, tagged.length - Cluster.PART_TAG_BYTES));
+    deliver(part, from, channel, message);
+  }
+
+  /** Gives a share a message that has come from that node. */
+  public void deliver(int part, NodeId from, Channel channel, byte[] message) {
     Share share = shares[part];
     if (share != null) {
       share.onOwnLoop(() -> share.deliver(from, channel, message));
@@ -139,8 +155,18 @@ public final class PartNetworks {
 
     @Override
     public void send(NodeId to, Channel channel, byte[] message) {
-      byte[] tagged = tag(message);
-      onHostsLoop(() -> host.network().send(to, channel, tagged));
+      if (channel == Channel.EXPRESS && part < parts) {
+        onHostsLoop(() -> sendDatagram(to, message));
+      } else {
+        byte[] tagged = tag(message);
+        onHostsLoop(() -> host.network().send(to, channel, tagged));
+      }
+    }
+
+    private void sendDatagram(NodeId to, byte[] datagram) {
+      if (!carrier.take(part, to, datagram)) {
+        PartNetworks.this.send(part, to, Channel.EXPRESS, datagram);
+      }
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -102,6 +102,11 @@ public final class Tenancy {
     }
 
     @Override
+    public double stolenProcessors() {
+      return loop.stolenProcessors();
+    }
+
+    @Override
     public int referenceNanos() {
       return loop.referenceNanos();
     }

@@ -269,10 +269,12 @@ public final class SiteLink {
     wasCut = newReach == Reach.CUT || (wasCut && newReach != Reach.UP);
     reach = newReach;
     relay = newRelay;
-    troubleNanos =
-        reach == Reach.UP
-            ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
-            : nowNanos;
+    if (!isThrifty()) {
+      troubleNanos =
+          reach == Reach.UP
+              ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
+              : nowNanos;
+    }
     if (reach != Reach.UP) {
       connection.excuse(nowNanos);
     }
@@ -326,9 +328,17 @@ public final class SiteLink {
     return thrift.isNeeded(home.host.loop(), farIdleProcessors);
   }
 
-  /** A partitioned site's callers have no time to spare, even on its shortest links. */
+  /**
+   * Whether it gathers messages, and is wary only after losses of its own. A busy leader's stall
+   * passes for a break on all of its links, and every link of every other site would otherwise
+   * double its packets. But a partitioned site's callers have no time to spare.
+   */
+  private boolean isThrifty() {
+    return reachability.view().cut() == 0 && isBusy();
+  }
+
   private long leastGapNanos() {
-    return reachability.view().cut() == 0 && isBusy() ? thrift.gapNanos() : 0;
+    return isThrifty() ? thrift.gapNanos() : 0;
   }
 
   boolean pipeHasRoom() {
@@ -350,7 +360,7 @@ public final class SiteLink {
   }
 
   private boolean isTroubled(long nowNanos) {
-    return nowNanos - troubleNanos < WARY_NANOS;
+    return reach != Reach.UP || nowNanos - troubleNanos < WARY_NANOS;
   }
 
   private byte[] beacon(int informed, long nowNanos) {
@@ -525,6 +535,7 @@ public final class SiteLink {
       owesReceipt |= !packet.load().frames().isEmpty() || !packet.load().segments().isEmpty();
     } else if (leader.heardByDatagram(packet, firstHand, home.leaderEpoch.number())) {
       reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
+      troubleNanos = isThrifty() ? nowNanos : troubleNanos;
     }
     packet.load().frames().forEach(frames::offer);
     for (Pipe.Segment segment : packet.load().segments()) {
@@ -597,7 +608,9 @@ public final class SiteLink {
   }
 
   private void resendIfLost(LaneSender<?> lane, Packet packet, long echoedNanos, long nowNanos) {
-    var _ = lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos);
+    if (lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos).isPresent() && isThrifty()) {
+      troubleNanos = nowNanos;
+    }
     long byConnectionNanos = echoedNanos - Millis.toNanos(packet.connectionLagMillis());
     OptionalLong lostNanos = lane.rewindIfOvertaken(Channel.SITES, byConnectionNanos);
     if (!leader.wasNewAt(byConnectionNanos)) {

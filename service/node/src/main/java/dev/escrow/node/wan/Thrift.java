@@ -13,9 +13,13 @@ import java.util.stream.IntStream;
  * <p>The promised waits allow for each site's longest link. A shorter link spends part of the
  * difference, and is then still no slower than that one. See journal/the-leaders-packets.md.
  */
-record Thrift(boolean ownSiteIsLarge, boolean farSiteIsLarge, long gapNanos) {
+record Thrift(
+    boolean ownSiteIsLarge, boolean farSiteIsLarge, double busyIdleProcessors, long gapNanos) {
   private static final int LARGE_SITE_NODES = 8;
   private static final double BUSY_IDLE_PROCESSORS = 0.5;
+
+  /** A primary among many sites needs nearly half of a small machine at any load. */
+  private static final double PRIMARYS_BUSY_IDLE_PROCESSORS = 0.75;
 
   /** A heartbeat leaves soon after this in any case. */
   private static final long LONGEST_GAP_MILLIS = 30;
@@ -31,6 +35,7 @@ record Thrift(boolean ownSiteIsLarge, boolean farSiteIsLarge, long gapNanos) {
     return new Thrift(
         cluster.members().get(own).size() >= LARGE_SITE_NODES,
         cluster.members().get(far).size() >= LARGE_SITE_NODES,
+        cluster.parts() > 1 ? PRIMARYS_BUSY_IDLE_PROCESSORS : BUSY_IDLE_PROCESSORS,
         Millis.toNanos(Math.clamp(spareMillis / CROSSINGS, 0, LONGEST_GAP_MILLIS)));
   }
 
@@ -42,7 +47,7 @@ record Thrift(boolean ownSiteIsLarge, boolean farSiteIsLarge, long gapNanos) {
   }
 
   boolean isNeeded(Loop loop, double farIdleProcessors) {
-    return (farSiteIsLarge && farIdleProcessors < BUSY_IDLE_PROCESSORS)
-        || (ownSiteIsLarge && loop.idleProcessors() < BUSY_IDLE_PROCESSORS);
+    return (farSiteIsLarge && farIdleProcessors < busyIdleProcessors)
+        || (ownSiteIsLarge && loop.idleProcessors() < busyIdleProcessors);
   }
 }

@@ -69,6 +69,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Whether a shared log has so many bytes that no node should send over four copies of them. */
+  default boolean isHeavy() {
+    return false;
+  }
+
   /** How much else a shared log's leader knows that node to do. Those with least should relay. */
   default int dutiesOf(int node) {
     return 0;

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  */
 final class Branches {
   /** A site with smaller groups has few bytes, and few nodes without a duty. */
-  private static final int LEAST_GROUP_NODES = 10;
+  static final int LEAST_GROUP_NODES = 10;
 
   private static final int BRANCH_NODES = 5;
 

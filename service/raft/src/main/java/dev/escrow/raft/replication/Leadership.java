@@ -527,6 +527,8 @@ public final class Leadership {
     if (!sources.stream().allMatch(roles::relays)) {
       sources.removeIf(roles::relays);
     }
+    int leastDuties = sources.stream().mapToInt(machine::dutiesOf).min().orElse(0);
+    sources.removeIf(node -> machine.dutiesOf(node) > leastDuties);
     return sources.isEmpty() ? peers.self() : sources.get(Math.floorMod(++turn, sources.size()));
   }
 

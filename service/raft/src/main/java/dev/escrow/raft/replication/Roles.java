@@ -90,12 +90,16 @@ final class Roles {
 
   /**
    * The leader has more else to do than a relay has, so it sends half as many copies. A shared log
-   * has {@link Branches} instead.
+   * has groups that are small enough to need no {@link Branches}, unless it is heavy.
    */
   int groups() {
-    return machine.isShared()
+    int members = replica.members().size();
+    if (!machine.isShared()) {
+      return Math.max(MIN_GROUPS, (int) Math.sqrt(members / 2.0));
+    }
+    return machine.isHeavy()
         ? MIN_GROUPS
-        : Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
+        : Math.max(MIN_GROUPS, Math.ceilDiv(members - 1, Branches.LEAST_GROUP_NODES - 1));
   }
 
   Members fronts() {

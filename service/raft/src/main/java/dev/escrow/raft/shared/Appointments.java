@@ -216,11 +216,23 @@ final class Appointments {
       case HUNG_UP, RESIGNED -> true;
       case SERVING ->
           primary.epoch() == 0
-              || nowNanos - aliveNanos >= SILENCE_NANOS + ((1 << mistakes) - 1) * MISTAKE_NANOS
-              || nowNanos - heardNanos >= (1 + mistakes) * LONGEST_BUSY_NANOS
+              || (isSilent(nowNanos) && !isSettlingIn(nowNanos))
               || volunteers.stream()
                   .anyMatch(each -> each.node() == primary.node() && !isPrimary(each));
     };
+  }
+
+  private boolean isSilent(long nowNanos) {
+    return nowNanos - aliveNanos >= SILENCE_NANOS + ((1 << mistakes) - 1) * MISTAKE_NANOS
+        || nowNanos - heardNanos >= (1 + mistakes) * LONGEST_BUSY_NANOS;
+  }
+
+  /**
+   * An heir has just been heard, and meets all of its part's callers and links on cold code. Any
+   * other node would stand still in turn, and without a briefing.
+   */
+  private boolean isSettlingIn(long nowNanos) {
+    return primary.inherited() && nowNanos - appointedNanos < LONGEST_COLD_NANOS;
   }
 
   private boolean isPrimary(Volunteer volunteer) {

@@ -25,8 +25,13 @@ final class Casting {
 
   private static final int MAX_FRONTS = 7;
 
-  /** Speeds drift, and the best of many machines often seems a quarter faster than another. */
-  private static final double LEAST_GAIN = 1.6;
+  /** Speeds drift, and a change of duty costs some seconds of cold code. */
+  private static final double LEAST_GAIN = 1.35;
+
+  /** A node that has a duty and runs no part is about as busy as this many parts would make it. */
+  private static final int PARTS_PER_DUTY = 4;
+
+  private static final int NO_PART = -1;
 
   private final Roll roll;
   private final Teams teams;
@@ -73,8 +78,7 @@ final class Casting {
   private Comparator<Integer> bySpeed(int part) {
     return Comparator.comparingInt((Integer node) -> burden(node, part))
         .thenComparingLong(
-            node ->
-                roll.speedNanos(node, part) == 0 ? Long.MAX_VALUE : roll.speedNanos(node, part));
+            node -> roll.speedNanos(node) == 0 ? Long.MAX_VALUE : roll.speedNanos(node));
   }
 
   /** A share of the part's duplicate index counts as another part. */
@@ -96,33 +100,84 @@ final class Casting {
   /**
    * Whether a hand-over would spread the duties better, which no later one would undo.
    *
-   * @param isBusy a busy part moves only away from a node that has another duty
+   * @param staysPut whether the part moves only away from a node that has another duty
    */
-  boolean spreadsBetter(int part, int primary, int heir, boolean isBusy) {
-    boolean runsFewer = !isBusy && burden(heir, part) < burden(primary, part);
+  boolean spreadsBetter(int part, int primary, int heir, boolean staysPut) {
+    boolean runsFewer =
+        !staysPut
+            && burden(heir, part) < burden(primary, part)
+            && cost(heir, part) < cost(primary, part);
     return stays(heir, part)
         && roll.isSteady(heir, nowNanos)
         && roll.condition(heir) == Condition.FIT
         && duties[heir] + (runsFewer ? 0 : 1) < duties[primary];
   }
 
-  /** Whether the heir has no more else to do than the primary, and seems the better machine. */
-  boolean seemsStronger(int part, int primary, int heir) {
-    if (!stays(heir, part) || !roll.isSteady(heir, nowNanos) || duties[heir] >= duties[primary]) {
-      return false;
-    }
-    if (roll.condition(primary).compareTo(Condition.COLD) > 0) {
-      return roll.condition(heir).compareTo(Condition.COLD) <= 0;
-    }
-    long heirNanos = roll.speedNanos(heir, part);
-    return roll.condition(heir) == Condition.FIT
-        && burden(heir, part) <= burden(primary, part)
-        && heirNanos > 0
-        && LEAST_GAIN * heirNanos <= roll.speedNanos(primary, part);
+  int headroom(int node) {
+    return roll.headroom(node);
+  }
+
+  /** The volunteer that should take the part from its full primary, or nobody. */
+  int relief(int part, int primary, List<Volunteer> volunteers) {
+    return volunteers.stream()
+        .map(Volunteer::node)
+        .filter(node -> mayTakeOver(part, primary, node) && relieves(node, primary, part))
+        .min(Comparator.comparingDouble(node -> cost(node, part)))
+        .orElse(NOBODY);
   }
 
   /**
-   * Among equals the present fronts stay, since a new one runs cold code for a while.
+   * Whether a duty should pass from one node to another. Room alone does not show that, since a
+   * flood fills whichever node has the duty, and would send it round the site.
+   */
+  private boolean relieves(int other, int holder, int part) {
+    return roll.headroom(holder) < Headroom.FULL
+        && hasRoom(other)
+        && LEAST_GAIN * cost(other, part) <= cost(holder, part);
+  }
+
+  /** Whether the primary is starved or has a slow disk, and the heir could take its part. */
+  boolean rescues(int part, int primary, int heir) {
+    return roll.isStrained(primary) && mayTakeOver(part, primary, heir) && hasRoom(heir);
+  }
+
+  private boolean mayTakeOver(int part, int primary, int heir) {
+    return stays(heir, part) && roll.isSteady(heir, nowNanos) && duties[heir] < duties[primary];
+  }
+
+  private boolean hasRoom(int node) {
+    return roll.headroom(node) >= Headroom.FULL + Headroom.DUTY;
+  }
+
+  /** In proportion to the share of its processor that a node needs if it has a duty. */
+  private double cost(int node, int part) {
+    int parts = part == NO_PART ? teams.load(node) : burden(node, part);
+    return (double) Math.max(1, roll.speedNanos(node)) * (PARTS_PER_DUTY + parts);
+  }
+
+  /**
+   * The node that should carry the primaries' datagrams to other sites, or nobody. The present one
+   * stays while it can, since the other sites take a round trip to follow a change.
+   */
+  int exchange(int present) {
+    List<Integer> free =
+        membership.members().nodes().stream()
+            .filter(node -> duties[node] == 0 && membership.goal().contains(node))
+            .filter(node -> roll.hasHeard(node) && roll.isAtWork(node, nowNanos))
+            .filter(node -> node == present || !roll.isStarting(node))
+            .toList();
+    return free.stream()
+        .filter(node -> !free.contains(present) || relieves(node, present, NO_PART))
+        .min(
+            Comparator.comparing(
+                    (Integer node) -> roll.isStrained(node) || roll.speedNanos(node) == 0)
+                .thenComparingDouble(node -> cost(node, NO_PART)))
+        .orElse(free.contains(present) ? present : NOBODY);
+  }
+
+  /**
+   * Among equals the present fronts stay unless they are full, since a new one runs cold code for a
+   * while.
    *
    * @param frontsByPart the present ones
    */
@@ -136,21 +191,23 @@ final class Casting {
         Members.ofBits(frontsByPart[other]).nodes().forEach(node -> otherParts[node]++);
       }
     }
+    Members present = Members.ofBits(frontsByPart[part]);
+    List<Integer> nodes =
+        volunteers(part).stream().map(Volunteer::node).filter(node -> node != primary).toList();
+    List<Integer> free =
+        nodes.stream()
+            .filter(node -> duties[node] + otherParts[node] == 0 && !present.contains(node))
+            .toList();
+    Members kept =
+        present.where(front -> free.stream().noneMatch(node -> relieves(node, front, part)));
     Comparator<Integer> bestFirst =
         byFitness(part)
             .thenComparingInt(node -> otherParts[node])
             .thenComparingInt(teams::load)
-            .thenComparing(node -> (frontsByPart[part] >> node & 1) == 0)
-            .thenComparing(bySpeed(part))
+            .thenComparing(node -> !kept.contains(node))
+            .thenComparingDouble(node -> cost(node, part))
             .thenComparing(Comparator.reverseOrder());
-
-    return Members.of(
-            volunteers(part).stream()
-                .map(Volunteer::node)
-                .filter(node -> node != primary)
-                .sorted(bestFirst)
-                .limit(Math.min(count, MAX_FRONTS))
-                .toList())
+    return Members.of(nodes.stream().sorted(bestFirst).limit(Math.min(count, MAX_FRONTS)).toList())
         .bits();
   }
 }

@@ -1,5 +1,6 @@
 package dev.escrow.raft.shared;
 
+import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.host.Loop;
@@ -35,6 +36,12 @@ final class Metronome {
 
   private static final Range SMALL_SITE = Range.ofMillis(3, 2, 8);
   private static final Range LARGE_SITE = Range.ofMillis(8, 8, 16);
+
+  /**
+   * Most of a primary's work is done once for each slot. So a large site whose primary is nearly
+   * full goes beyond its range, as far as a tick, to get this much rest.
+   */
+  private static final long LEAST_REST_NANOS = MILLISECONDS.toNanos(4);
 
   /** An entry waits for a late record for the gap divided by this. */
   private static final int GAP_PER_GRACE = 4;
@@ -77,7 +84,8 @@ final class Metronome {
   static int idlePercentOf(Loop loop) {
     return loop.hasSpareProcessors()
         ? AMPLE_PERCENT
-        : Math.clamp((long) (100 * loop.idleProcessors()), 0, AMPLE_PERCENT - 1);
+        : Math.clamp(
+            (long) (100 * (loop.idleProcessors() - loop.stolenProcessors())), 0, AMPLE_PERCENT - 1);
   }
 
   void hear(Note.Offer offer, long nowNanos) {
@@ -111,7 +119,10 @@ final class Metronome {
     }
     Range range = nodes >= Casting.LARGE_NODES ? LARGE_SITE : SMALL_SITE;
     long restfulNanos = 100 * range.restNanos / Math.max(1, idlePercent);
-    return Math.clamp(restfulNanos, range.shortestNanos, range.longestNanos);
+    long gapNanos = Math.clamp(restfulNanos, range.shortestNanos, range.longestNanos);
+    return nodes < Casting.LARGE_NODES
+        ? gapNanos
+        : Math.clamp(100 * LEAST_REST_NANOS / Math.max(1, idlePercent), gapNanos, TICK_NANOS);
   }
 
   /**

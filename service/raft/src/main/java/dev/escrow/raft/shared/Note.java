@@ -57,9 +57,16 @@ sealed interface Note {
    * @param heir whom the primary should name if it hands over, or nobody
    * @param yields whether it should do so now
    * @param knownVersion the newest that every member of the site has said that it knows, or 0
+   * @param exchange see {@link SharedLog.Beats}. It is nobody before version 14
    */
   record Advice(
-      boolean paused, DiskSpace space, long inTouch, int heir, boolean yields, int knownVersion) {}
+      boolean paused,
+      DiskSpace space,
+      long inTouch,
+      int heir,
+      boolean yields,
+      int knownVersion,
+      int exchange) {}
 
   record Poll(int part, long number, List<NodeId> askers) implements OfPart {}
 

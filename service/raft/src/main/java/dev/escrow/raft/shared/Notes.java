@@ -1,5 +1,7 @@
 package dev.escrow.raft.shared;
 
+import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
+
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.Limits;
@@ -35,6 +37,9 @@ import java.util.Optional;
 final class Notes {
   private static final int MARK = 0x80;
 
+  /** Since version 14. */
+  private static final int WORD_WITH_EXCHANGE = 14;
+
   private Notes() {}
 
   static boolean isNote(byte[] message) {
@@ -55,7 +60,7 @@ final class Notes {
       case Word it -> {
         it.at()
             .write(
-                out.tag(2)
+                out.tag(it.advice().exchange() == NOBODY ? 2 : WORD_WITH_EXCHANGE)
                     .count(it.part())
                     .count(it.epoch())
                     .count(it.term())
@@ -67,6 +72,9 @@ final class Notes {
         Advice advice = it.advice();
         out.flag(advice.paused()).count(advice.space().ordinal()).bits(advice.inTouch());
         out.count(advice.heir() + 1L).flag(advice.yields()).count(advice.knownVersion());
+        if (advice.exchange() != NOBODY) {
+          out.count(advice.exchange());
+        }
       }
       case Poll it ->
           out.tag(3)
@@ -104,7 +112,8 @@ final class Notes {
     if (in.tag() != MARK) {
       throw new MalformedException("it is no note");
     }
-    return switch (in.tag()) {
+    int kind = in.tag();
+    return switch (kind) {
       case 0 ->
           new Offer(
               in.below(parts),
@@ -113,7 +122,7 @@ final class Notes {
               new Release(in.bits(), in.bits(), in.bits()),
               in.all(() -> readNumbered(in, parts)));
       case 1 -> new Resignation(in.below(parts), new Resign(in.count(), in.flag(), readNode(in)));
-      case 2 ->
+      case 2, WORD_WITH_EXCHANGE ->
           new Word(
               in.below(parts),
               in.count(),
@@ -130,7 +139,8 @@ final class Notes {
                   in.bits(),
                   readNode(in),
                   in.flag(),
-                  in.below(Integer.MAX_VALUE)));
+                  in.below(Integer.MAX_VALUE),
+                  kind == WORD_WITH_EXCHANGE ? in.below(Long.SIZE) : NOBODY));
       case 3 ->
           new Poll(
               in.below(parts),

@@ -785,8 +785,13 @@ public final class PartLog implements ReplicatedLog {
       own.hear(word);
       long before = seat.applied().next();
       seat.notice(word.epoch(), word.next());
-      if (seat.applied().next() != before) {
+      boolean hasApplied = seat.applied().next() != before;
+      if (hasApplied) {
         appliedAt = word.at();
+      }
+      if (word.advice().exchange() != NOBODY) {
+        // Behind the tasks in which the machine sends its news.
+        loop.execute(() -> site.post(to -> to.heeded(word, hasApplied)));
       }
       advanceHandOver();
     }

@@ -44,7 +44,7 @@ final class Primacy {
   private final Map<Integer, byte[]> summaries = new HashMap<>();
   private SiteFacts facts;
   private Release release = Release.NONE;
-  private Advice advice = new Advice(false, DiskSpace.AMPLE, -1, NOBODY, false, 0);
+  private Advice advice = new Advice(false, DiskSpace.AMPLE, -1, NOBODY, false, 0, NOBODY);
   private Optional<Cadence> cadence = Optional.empty();
   private List<byte[]> census = List.of();
   private long term;

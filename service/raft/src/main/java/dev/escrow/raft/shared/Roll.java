@@ -219,10 +219,18 @@ final class Roll {
     return members[node].condition;
   }
 
-  /** Lower is faster, and 0 is unknown. Another duty may take half of a core. */
-  long speedNanos(int node, int part) {
-    Summary summary = members[node].summary;
-    Holding holding = summary.of(part);
-    return (holding != null && holding.hasOtherDuty() ? 2L : 1L) * summary.speedNanos();
+  /** Whether the node is starved, or has a slow disk. */
+  boolean isStrained(int node) {
+    return condition(node).compareTo(Condition.COLD) > 0;
+  }
+
+  /** See {@link Headroom}. A node that is strained has none. */
+  int headroom(int node) {
+    return isStrained(node) ? 0 : members[node].summary.headroom();
+  }
+
+  /** Lower is faster, and 0 is unknown. */
+  long speedNanos(int node) {
+    return members[node].summary.speedNanos();
   }
 }

@@ -1,6 +1,7 @@
 package dev.escrow.raft.shared;
 
 import static dev.escrow.raft.RaftLog.TICK_NANOS;
+import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
@@ -52,6 +53,12 @@ final class Sequencer {
   /** A hand-over delays some callers, so those that only improve things come one at a time. */
   private static final int IMPROVE_EVERY_TICKS = 80;
 
+  /** Up to so many bytes a second, a relay on one core can send eight copies of the log. */
+  private static final long HEAVY_BYTES = 6_500_000;
+
+  /** A change of relays reorders entries, so a heavy log stays so until it has fallen to this. */
+  private static final long LIGHT_BYTES = 5_000_000;
+
   private static final int STAFF_EVERY_TICKS = 4;
   private static final int CENSUS_EVERY_TICKS = 40;
 
@@ -84,6 +91,8 @@ final class Sequencer {
   private long nextImprovementTick;
   private long nextCensusTick;
   private int knownVersion;
+  private int exchange = NOBODY;
+  private boolean isHeavy;
   private boolean isSettling;
   private boolean hasEnded;
 
@@ -236,6 +245,7 @@ final class Sequencer {
                 spaces[tenure.part],
                 knownVersion,
                 inTouch[tenure.part],
+                exchange,
                 cadence,
                 now);
         network.send(tenure.primary(), word);
@@ -244,7 +254,10 @@ final class Sequencer {
     proposals.resume();
   }
 
-  void tick() {
+  /**
+   * @param mayExchange whether version 14 is active, and the machines have no time to waste
+   */
+  void tick(boolean mayExchange) {
     if (hasEnded) {
       return;
     }
@@ -271,12 +284,37 @@ final class Sequencer {
         fronts[part] = casting.fronts(part, tenure.chosen(), count, fronts);
       }
     }
+    if (ticks % FRONTS_EVERY_TICKS == 0 && roll.isAcquainted(now)) {
+      isHeavy = peakBytes() >= (isHeavy ? LIGHT_BYTES : HEAVY_BYTES);
+      chooseExchange(mayExchange && peakBytes() >= Traffic.BUSY_BYTES);
+    }
     if (ticks % STAFF_EVERY_TICKS == 0 && log.backed()) {
       staff();
     }
     ticks++;
     floors.tick(isTight(), this::dutiesOf, now);
     settle();
+  }
+
+  private void chooseExchange(boolean isWanted) {
+    int chosen = isWanted ? casting().exchange(exchange) : NOBODY;
+    if (chosen != exchange && chosen != NOBODY) {
+      LOG.info("{} has node {} carry the primaries' datagrams to other sites", host.self(), chosen);
+    }
+    exchange = chosen;
+  }
+
+  private double peakBytes() {
+    double bytes = 0;
+    for (Tenure tenure : tenures) {
+      bytes += tenure.traffic.peakBytes();
+    }
+    return bytes;
+  }
+
+  /** See {@link dev.escrow.raft.model.StateMachine#isHeavy}. */
+  boolean isHeavy() {
+    return isHeavy;
   }
 
   private void reviewDisks(long now) {
@@ -388,9 +426,9 @@ final class Sequencer {
         || log.bytesUntilLow() < log.marginBytes();
   }
 
-  /** Leading weighs as much as being a front twice over. */
+  /** Leading or keeping the exchange weighs as much as being a front twice over. */
   int dutiesOf(int node) {
-    int duties = node == host.self().number() ? 2 : 0;
+    int duties = node == host.self().number() || node == exchange ? 2 : 0;
     for (Tenure tenure : tenures) {
       duties += (tenure.chosen() == node ? 2 : 0) + (int) (fronts[tenure.part] >> node & 1);
     }

@@ -13,6 +13,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.RaftLog.Workings;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Lineage;
 import dev.escrow.raft.model.MachineReport;
@@ -68,6 +69,15 @@ public final class SharedLog {
 
   private static final long JUST_NANOS = 8 * TICK_NANOS;
 
+  /** Follows the sequencer's words to the primaries on this node, while it names an exchange. */
+  public interface Beats {
+    /**
+     * @param exchange the node through which the site's primaries should write to other sites
+     * @param hasApplied whether the word has had the primary apply a record
+     */
+    void heeded(int part, int exchange, Cadence cadence, boolean hasApplied);
+  }
+
   private final Host host;
   private final Members founders;
   private final int parts;
@@ -84,6 +94,8 @@ public final class SharedLog {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final TeamPlan plan;
   private final Vacancies vacancies;
+  private final Headroom headroom;
+  private Beats beats = (_, _, _, _) -> {};
   private Teams teams;
   private @Nullable PartRecord newestRecord;
   private Members plannedFor = Members.NONE;
@@ -123,6 +135,7 @@ public final class SharedLog {
     this.plan = plan;
     records = new AtomicLongArray(parts);
     vacancies = new Vacancies(parts, host.loop().nanos());
+    headroom = new Headroom(host.loop());
     this.host = host;
     this.founders = Members.of(founders);
     this.parts = parts;
@@ -147,6 +160,10 @@ public final class SharedLog {
   /** The site's log, whose leader is the sequencer. Only this class appends to it or starts it. */
   public SiteLog log() {
     return log;
+  }
+
+  public void onBeats(Beats listener) {
+    beats = listener;
   }
 
   public void start() {
@@ -351,11 +368,14 @@ public final class SharedLog {
     }
     feeds.values().forEach(feed -> feed.tick(log.ready()));
     vault.tick();
+    if (weighsDuties()) {
+      headroom.tick();
+    }
     summarize();
     pulseWhileLeadingParts();
     if (sequencer != null) {
       hearSelf(sequencer);
-      sequencer.tick();
+      sequencer.tick(weighsDuties());
       bulletins.renew(sequencer, self());
     }
   }
@@ -380,12 +400,19 @@ public final class SharedLog {
               status.burden().hasOtherDuty(),
               isDismissedFrom(feed.part) ? 0 : status.savedIndex()));
     }
-    boolean speedMatters =
-        log.members().size() >= Casting.LARGE_NODES && !host.loop().hasSpareProcessors();
+    int speedNanos = isShortOfProcessors() ? host.loop().referenceNanos() : 0;
     summary =
-        new Summary(
-                version, speedMatters ? host.loop().referenceNanos() : 0, vault.stock(), holdings)
-            .encode();
+        new Summary(version, speedNanos, headroom.percent(), vault.stock(), holdings).encode();
+  }
+
+  /** A census shows that version 14 is active, which has headroom and exchanges. */
+  private boolean weighsDuties() {
+    return hasBeenCounted && isShortOfProcessors();
+  }
+
+  /** Whether it matters which machine has which duty. */
+  private boolean isShortOfProcessors() {
+    return log.members().size() >= Casting.LARGE_NODES && !host.loop().hasSpareProcessors();
   }
 
   /** So the sequencer can tell a busy primary from a dead one. Raft has its leader pulse to all. */
@@ -483,6 +510,11 @@ public final class SharedLog {
         } else if (log.leader() != self()) {
           network.send(log.leader(), note);
         }
+      }
+
+      @Override
+      public void heeded(Word word, boolean hasApplied) {
+        beats.heeded(feed.part, word.advice().exchange(), word.cadence(), hasApplied);
       }
 
       @Override
@@ -586,7 +618,7 @@ public final class SharedLog {
         sequencer = next;
         hearSelf(next);
         bulletins.brief(next);
-        host.loop().execute(next::tick);
+        host.loop().execute(() -> next.tick(weighsDuties()));
       } else if (log.leader() != NOBODY && log.leader() != self()) {
         bulletins.ledBy(log.leader());
       }
@@ -723,6 +755,11 @@ public final class SharedLog {
     @Override
     public boolean isShared() {
       return true;
+    }
+
+    @Override
+    public boolean isHeavy() {
+      return sequencer != null && sequencer.isHeavy();
     }
 
     @Override

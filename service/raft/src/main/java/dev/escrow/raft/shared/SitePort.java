@@ -18,6 +18,9 @@ interface SitePort {
 
   void sendToSequencer(Note.OfPart note);
 
+  /** See {@link SharedLog.Beats}. */
+  void heeded(Note.Word word, boolean hasApplied);
+
   /** The reply is called on the site's loop, if at all. */
   void askVault(Request request, Consumer<Answer> reply);
 

@@ -2,6 +2,7 @@ package dev.escrow.raft.shared;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
 import dev.escrow.raft.vault.Stock;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the newest that its release knows, or 0 if it has not said
  * @param speedNanos see {@link Loop#referenceNanos}. It is 0 if unknown or of no concern
+ * @param headroom see {@link Headroom}. A node states none before version 14, and then has the most
  */
-record Summary(int version, int speedNanos, Stock stock, List<Holding> holdings) {
-  static final Summary NONE = new Summary(0, 0, Stock.NONE, List.of());
+record Summary(int version, int speedNanos, int headroom, Stock stock, List<Holding> holdings) {
+  static final Summary NONE = new Summary(0, 0, Headroom.MOST, Stock.NONE, List.of());
+
+  /** In place of a holding's part. */
+  private static final int HEADROOM_FOLLOWS = Long.SIZE;
 
   /**
    * @param volunteers whether this run could lead the part at once
@@ -38,6 +43,9 @@ record Summary(int version, int speedNanos, Stock stock, List<Holding> holdings)
       out.count(it.part).word(it.run).flag(it.volunteers).flag(it.hasOtherDuty);
       out.count(it.savedIndex);
     }
+    if (headroom < Headroom.MOST) {
+      out.count(HEADROOM_FOLLOWS).count(headroom);
+    }
     return out.take();
   }
 
@@ -47,9 +55,17 @@ record Summary(int version, int speedNanos, Stock stock, List<Holding> holdings)
     int speedNanos = in.below(Integer.MAX_VALUE);
     Stock stock = Stock.read(in, parts);
     List<Holding> holdings = new ArrayList<>();
+    int headroom = Headroom.MOST;
     while (in.hasMore()) {
-      holdings.add(new Holding(in.below(parts), in.word(), in.flag(), in.flag(), in.count()));
+      int part = in.below(HEADROOM_FOLLOWS + 1);
+      if (part < parts) {
+        holdings.add(new Holding(part, in.word(), in.flag(), in.flag(), in.count()));
+      } else if (part == HEADROOM_FOLLOWS) {
+        headroom = in.below(Headroom.MOST);
+      } else {
+        throw new MalformedException("a holding of a part that the site does not have");
+      }
     }
-    return new Summary(version, speedNanos, stock, holdings);
+    return new Summary(version, speedNanos, headroom, stock, holdings);
   }
 }

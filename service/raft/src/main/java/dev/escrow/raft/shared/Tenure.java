@@ -36,6 +36,12 @@ final class Tenure {
    */
   private static final int WEAKNESS_EVERY_TICKS = 24_000;
 
+  /** A primary is relieved once it has been full for so long. */
+  private static final int FULL_TICKS = 40;
+
+  /** One that took over a busy part compiles its code for so long, and so would any other. */
+  private static final int COLD_TICKS = 800;
+
   final int part;
   final Appointments appointments;
   final Traffic traffic = new Traffic();
@@ -57,6 +63,12 @@ final class Tenure {
   private long toldNanos;
   private long ticks;
   private long weaknessTicksLeft;
+  private int fullTicks;
+  private boolean beganBusy;
+
+  /** Whether the primary had slack when its part was last busy. */
+  private boolean isProven;
+
   private int heir = NOBODY;
   private boolean yields;
 
@@ -91,6 +103,8 @@ final class Tenure {
       release = Release.NONE;
       grant = Optional.empty();
       ticks = 0;
+      beganBusy = traffic.isBusy();
+      isProven = false;
       heir = NOBODY;
       yields = false;
     }
@@ -152,12 +166,19 @@ final class Tenure {
     ticks++;
     traffic.tick();
     weaknessTicksLeft--;
+    int headroom = state.hasPrimary() ? casting.headroom(primary()) : Headroom.MOST;
+    fullTicks = headroom < Headroom.FULL ? fullTicks + 1 : 0;
+    isProven = traffic.isBusy() ? headroom >= 2 * Headroom.FULL : isProven;
+    boolean needsRelief = fullTicks >= FULL_TICKS && (!beganBusy || ticks >= COLD_TICKS);
+    int relief = needsRelief ? casting.relief(part, primary(), bestFirst) : NOBODY;
     heir =
-        bestFirst.stream()
-            .map(Volunteer::node)
-            .filter(node -> node != primary())
-            .findFirst()
-            .orElse(NOBODY);
+        relief != NOBODY
+            ? relief
+            : bestFirst.stream()
+                .map(Volunteer::node)
+                .filter(node -> node != primary())
+                .findFirst()
+                .orElse(NOBODY);
     if (heir == NOBODY || !state.hasPrimary()) {
       yields = false;
       return false;
@@ -166,11 +187,13 @@ final class Tenure {
     if (yields || !mayImprove || ticks < SETTLED_TICKS) {
       return false;
     }
-    yields = casting.spreadsBetter(part, primary(), heir, traffic.isBusy());
+    yields =
+        relief != NOBODY
+            || casting.spreadsBetter(part, primary(), heir, isProven || traffic.isBusy());
     if (!yields
         && !traffic.isBusy()
         && weaknessTicksLeft <= 0
-        && casting.seemsStronger(part, primary(), heir)) {
+        && casting.rescues(part, primary(), heir)) {
       weaknessTicksLeft = WEAKNESS_EVERY_TICKS;
       yields = true;
     }
@@ -196,9 +219,10 @@ final class Tenure {
       DiskSpace space,
       int knownVersion,
       long inTouch,
+      int exchange,
       Cadence cadence,
       long nowNanos) {
-    var advice = new Advice(paused, space, inTouch, heir, yields, knownVersion);
+    var advice = new Advice(paused, space, inTouch, heir, yields, knownVersion, exchange);
     var word =
         new Word(
             part,

@@ -5,7 +5,7 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 /** How many bytes a second a part logs, which tells its sequencer how hard its team works. */
 final class Traffic {
   /** A call takes about 56 bytes, so this is 2,000 calls a second. */
-  private static final double BUSY_BYTES = 112_000;
+  static final double BUSY_BYTES = 112_000;
 
   /** The calls that these bytes stand for cost a front about a third of a small machine's core. */
   private static final double BYTES_PER_FRONT = 1_400_000;
@@ -30,6 +30,11 @@ final class Traffic {
   /** Whether a cold primary would keep many callers waiting. */
   boolean isBusy() {
     return recentBytes >= BUSY_BYTES;
+  }
+
+  /** The most that it has lately logged in a second, which falls over minutes. */
+  double peakBytes() {
+    return peakBytes;
   }
 
   /** It falls only slowly, since a new front runs cold code. */

@@ -44,21 +44,11 @@ class NotesTest {
 
   static Stream<Note> notes() {
     var facts = new Facts(1, 3, 300, new Link(-1, 2), new SiteFacts(6, 4, 0, true, false));
-    var advice = new Advice(true, DiskSpace.LOW, -2, 63, false, 13);
     return Stream.of(
         new Offer(1, PING, 40, new Release(7, 3, 8), List.of(facts)),
         new Resignation(1, new Resign(3, true, NOBODY)),
-        new Word(
-            1,
-            3,
-            4,
-            300,
-            -5,
-            new Position(4, 900),
-            302,
-            Optional.of(PING),
-            new Cadence(16_000_000, -3),
-            advice),
+        wordNaming(NOBODY),
+        wordNaming(7),
         new Poll(1, -77, List.of(new NodeId(2, 5))),
         new Testimony(1, 3, -77, new Sightings(200, List.of(new Sightings.Asker(9, true)))),
         new Bulletin(
@@ -68,6 +58,21 @@ class NotesTest {
         new Note.WantSettings(),
         new Bequest(3),
         new Stood(3));
+  }
+
+  private static Word wordNaming(int exchange) {
+    var advice = new Advice(true, DiskSpace.LOW, -2, 63, false, 13, exchange);
+    return new Word(
+        1,
+        3,
+        4,
+        300,
+        -5,
+        new Position(4, 900),
+        302,
+        Optional.of(PING),
+        new Cadence(16_000_000, -3),
+        advice);
   }
 
   @ParameterizedTest

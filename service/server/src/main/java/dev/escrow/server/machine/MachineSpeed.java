@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -27,6 +28,8 @@ final class MachineSpeed {
   /** The figure stays as it is until the machine differs by this factor, so that roles stay too. */
   private static final double LEAST_CHANGE = 1.1;
 
+  private static final int RECENT_SAMPLES = 5;
+
   private final Executor sampler;
   private final LongSupplier timeWork;
   private final Supplier<StolenTime> stolenTime;
@@ -35,6 +38,7 @@ final class MachineSpeed {
   private long taken;
   private long askedNanos;
   private volatile int referenceNanos;
+  private volatile double stolenShare;
 
   /**
    * @param timeWork does the work, and returns the processor time that it took
@@ -49,11 +53,21 @@ final class MachineSpeed {
 
   /** Returns 0 until the first samples have been taken, a moment after the first call. */
   int referenceNanos(long nowNanos) {
+    sampleIfDue(nowNanos);
+    return referenceNanos;
+  }
+
+  /** The share of the machine's time that its host has taken during the last few samples. */
+  double stolenShare(long nowNanos) {
+    sampleIfDue(nowNanos);
+    return stolenShare;
+  }
+
+  private void sampleIfDue(long nowNanos) {
     if (nowNanos - askedNanos >= SAMPLE_EVERY_NANOS) {
       askedNanos = nowNanos;
       sampler.execute(this::sample);
     }
-    return referenceNanos;
   }
 
   private synchronized void sample() {
@@ -64,6 +78,8 @@ final class MachineSpeed {
     }
     samples[(int) (taken++ % SAMPLES)] = timeWork.getAsLong();
     totals.add(stolenTime.get());
+    List<StolenTime> recent = totals.reversed().stream().limit(RECENT_SAMPLES + 1).toList();
+    stolenShare = recent.getFirst().shareSince(recent.getLast());
     if (taken >= SAMPLES) {
       hold(median() * totals.getLast().slowdownSince(totals.removeFirst()));
     }

@@ -120,6 +120,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public double stolenProcessors() {
+    return PROCESSORS * speed.stolenShare(nanos());
+  }
+
+  @Override
   public void execute(Runnable task) {
     tasks.add(task);
     requestTurn();

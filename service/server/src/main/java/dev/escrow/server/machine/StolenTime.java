@@ -38,6 +38,12 @@ record StolenTime(long worked, long idled, long stolen) {
         ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6], ticks[3] + ticks[4], ticks[7]);
   }
 
+  /** The share of all time since the earlier totals that was stolen. */
+  double shareSince(StolenTime earlier) {
+    long theft = Math.max(0, stolen - earlier.stolen);
+    return (double) theft / Math.max(1, worked - earlier.worked + idled - earlier.idled + theft);
+  }
+
   /**
    * The factor by which other tenants have lengthened this machine's work since the earlier totals.
    * A machine counts as at least half busy, since an idle one loses much of its little time to
