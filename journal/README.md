@@ -570,12 +570,15 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [A fenced site's IDs go into the log](a-fenced-sites-ids-in-the-log.md) | Stands |
+| [A node's fixed share](a-nodes-fixed-share.md) | Stands |
 | [A team is not a site](a-team-is-not-a-site.md) | Stands |
 | [An oracle for expiry and credits](an-oracle-for-expiry.md) | Stands |
 | [One budget for the archiver's memory](archive-memory.md) | Stands |
 | [The customer's 436 machines at release 1.1.0](customer-machines-at-1-1.md) | Record |
 | [An order reaches every part or none](orders-to-every-part.md) | Stands |
+| [Comparing each site's spending](spending-by-site.md) | Stands |
 | [The peak after the fixes to release 1.1.0](the-peak-after-the-fixes.md) | Record |
+| [The peak on the customer's machines](the-peak-on-436-machines.md) | Record |
 | [Three cases in which expired units last](what-expiry-cannot-know.md) | Stands |
 | [Where a return's time goes](where-a-return-goes.md) | Record |
 | [A write-off is like an open hold](write-offs-as-holds.md) | Stands |
@@ -588,12 +591,13 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A member can hold another site back by overstating its size (open)](bug-a-member-overstates-a-site.md) | Fixed |
 | Bug: [Bug: behind a proxy, a given-up call acted long after its deadline](bug-a-proxy-outlived-the-deadline.md) | Fixed |
 | Bug: [Bug: Python's `batch()` failed over only 128 calls](bug-a-python-batch-stayed-at-a-dead-site.md) | Fixed |
-| Bug: [One node's reordered file suspends every sound node that restarts](bug-a-reordered-file-suspends-others.md) | Open |
+| Bug: [One node's reordered file suspended every sound node that restarted](bug-a-reordered-file-suspends-others.md) | Fixed |
 | Bug: [Bug: a restarted node takes its replay for load](bug-a-replay-passes-for-load.md) | Fixed |
 | Bug: [Bug: one odd date, or one long name, halted a node](bug-a-request-halted-a-node.md) | Fixed |
 | Bug: [A part took its team for the site](bug-a-team-was-taken-for-its-site.md) | Fixed |
 | Bug: [After a backup was put back, a poller missed alerts](bug-alerts-numbered-again.md) | Fixed |
 | Bug: [After a fast clock, each small top-up raised another alert](bug-alerts-repeated-after-a-fast-clock.md) | Fixed |
+| Bug: [An unfreeze just after its freeze was `unavailable` at a follower](bug-an-unfreeze-seemed-older-than-its-freeze.md) | Fixed |
 | Bug: [A purchase was given another account's `insufficient`](bug-another-calls-answer.md) | Fixed |
 | Bug: [Invoices, merges and sweeps ran out of memory](bug-archive-queries-run-out-of-memory.md) | Fixed |
 | Bug: [Locales, paths, hosts and groups that the archiver did not take](bug-archiver-and-its-surroundings.md) | Fixed |
@@ -606,6 +610,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A cursor that had been kept as a number repeated events](bug-cursor-kept-as-a-number.md) | Fixed in part |
 | Bug: [`cut_off` for units that a release had freed in reach](bug-cut-off-after-a-release.md) | Fixed |
 | Bug: [`cut_off` because of a grant that nobody spent](bug-cut-off-for-an-unspent-grant.md) | Fixed |
+| Bug: [A backup whose catalogue was damaged stayed so](bug-damaged-backup-stayed-so.md) | Fixed |
+| Bug: [A damaged file kept an archiver from starting (open after a kill)](bug-damaged-file-stops-a-start.md) | Fixed in part |
 | Bug: [A drained site could not leave while others sold units that expire](bug-expiring-sales-keep-a-drained-site.md) | Fixed |
 | Bug: [An expiry that met a heal took lasting units](bug-expiry-met-a-heal.md) | Fixed |
 | Bug: [An expiry spared the wrong purchase, came back as a duplicate, and took minutes](bug-expiry-spared-the-wrong-purchase.md) | Fixed |
@@ -614,12 +620,13 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Bug: calls that waited for a dead site used up the retries of local ones](bug-far-calls-used-up-local-retries.md) | Fixed |
 | Bug: [Java's feed readers trusted a revoked node on a new connection](bug-feed-resumed-with-a-revoked-node.md) | Fixed |
 | Bug: [A finalize from release 1.0 could stop between two versions](bug-finalize-stopped-halfway.md) | Fixed |
-| Bug: [A healthy node drops stamped writes early while connections keep coming](bug-foreign-stamps-end-early.md) | Open |
+| Bug: [A healthy node dropped stamped writes early while connections kept coming](bug-foreign-stamps-end-early.md) | Fixed |
 | Bug: [No feed showed a freeze that came before its account's name](bug-freeze-of-a-nameless-account.md) | Fixed |
 | Bug: [One site's full disks kept every account from being frozen](bug-full-site-blocks-freezes.md) | Fixed |
+| Bug: [A gap that was first compared together with a fence hid spending from the credit](bug-gap-beside-a-fence.md) | Fixed in part |
 | Bug: [A hold opened after its ID had been cancelled](bug-hold-after-its-cancel.md) | Fixed |
 | Bug: [Every `bench --host` polled every starting node](bug-hosts-polled-every-starting-node.md) | Fixed |
-| Bug: [An import's rerun froze an account again](bug-import-froze-again.md) | Fixed in part |
+| Bug: [An import's rerun froze an account again](bug-import-froze-again.md) | Fixed |
 | Bug: [Bug: the libraries trusted a revoked node](bug-libraries-trusted-a-revoked-node.md) | Fixed in part |
 | Bug: [Balances that met a heal stalled their steward's site](bug-many-balances-stall-a-site.md) | Fixed |
 | Bug: [A batch of freezes stalled its whole site](bug-many-freezes-stall-a-site.md) | Fixed |
@@ -629,12 +636,12 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A credit paid for spending that was over a day old](bug-old-spending-was-written-off.md) | Fixed in part |
 | Bug: [Bug: in a divided cluster, `oldest` was no cursor](bug-oldest-was-no-cursor.md) | Fixed |
 | Bug: [The manual's way to replace a site's only node was refused](bug-only-node-add-two.md) | Fixed |
-| Bug: [A node outside the team turns valid calls away](bug-passed-calls.md) | Open |
-| Bug: [A purchase from after a fence is taken to be written off (open)](bug-purchase-hides-behind-a-write-off.md) | Open |
+| Bug: [A node outside the team turned valid calls away, and charged a stale one](bug-passed-calls.md) | Fixed |
+| Bug: [A purchase from after a fence was taken to be written off](bug-purchase-hides-behind-a-write-off.md) | Fixed |
 | Bug: [A refund was never paid, if its chain of duplicates spanned an upgrade](bug-refund-of-a-chain-across-an-upgrade.md) | Fixed in part |
 | Bug: [A credit paid for a refund whose charge was lost](bug-refund-outlived-its-charge.md) | Fixed in part |
 | Bug: [A refused drain or move was carried out in most parts](bug-refused-orders-acted.md) | Fixed |
-| Bug: [`escrow reopen` takes an empty file of payments](bug-reopen-takes-an-empty-file.md) | Open |
+| Bug: [`escrow reopen` took an empty file of payments](bug-reopen-takes-an-empty-file.md) | Fixed |
 | Bug: [`escrow reopen` believed its own cluster file](bug-reopen-trusted-its-file.md) | Fixed |
 | Bug: [A node with a reordered file and no record said `cut_off`](bug-reordered-nodes-without-a-record.md) | Fixed |
 | Bug: [A node that restarted gave members' positions to new nodes](bug-restart-took-a-members-position.md) | Fixed |
