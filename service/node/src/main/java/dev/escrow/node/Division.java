@@ -234,8 +234,7 @@ final class Division implements Contacts {
   private void hearOwnPart(Node node) {
     noteAccepted(node.followAcceptance(accepted.get()));
     gate.noteRetirement(node.part(), node.ledger().retirement());
-    // The callers of a partitioned site have no time to spare.
-    exchanges.allow(node.part(), node.ledger().view().cut() == 0);
+    exchanges.allow(node.part(), node.mayBundle());
   }
 
   private void noteAccepted(int version) {

@@ -477,6 +477,14 @@ public final class Node {
         intake.batchGapNanos(), cluster.parts() > 1 ? ClientPace.beside(recordGapNanos) : 0);
   }
 
+  /**
+   * Whether its datagrams may be gathered into longer and later ones. The callers of a partitioned
+   * site have no time to spare.
+   */
+  boolean mayBundle() {
+    return ledger().view().cut() == 0 && (leader == null || !leader.links().loseLongDatagrams());
+  }
+
   /** See {@link ReplicatedLog#fronts}. */
   public long fronts() {
     return log.fronts();

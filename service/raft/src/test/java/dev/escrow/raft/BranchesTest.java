@@ -45,8 +45,31 @@ class BranchesTest {
     return tree;
   }
 
+  /** A log counts as heavy for most of a minute after such a burst. */
+  private void makeTheLogHeavy() {
+    int usualBytes = site.entryBytes;
+    site.entryBytes = 30_000;
+    site.runMillis(600);
+    site.entryBytes = usualBytes;
+    site.runMillis(1_000);
+  }
+
   @Test
-  void noNodeSendsOverFourCopiesAndNoPrimarySendsAny() {
+  void aLightLogPassesOnlyOneRelay() {
+    site.runMillis(500);
+    Map<Integer, Set<Integer>> tree = tree();
+
+    Set<Integer> relays = new TreeSet<>(tree.keySet());
+    relays.remove(site.leader());
+    assertThat(tree.get(site.leader())).isEqualTo(relays);
+    assertThat(tree.values()).allMatch(receivers -> receivers.size() <= 8);
+    assertThat(tree.values().stream().flatMap(Set::stream)).hasSize(NODES - 1);
+    assertThat(IntStream.range(0, PARTS).map(site::primary)).noneMatch(tree::containsKey);
+  }
+
+  @Test
+  void noNodeSendsOverFourCopiesOfAHeavyLogAndNoPrimarySendsAny() {
+    makeTheLogHeavy();
     site.runMillis(500);
     Map<Integer, Set<Integer>> tree = tree();
 
@@ -57,6 +80,7 @@ class BranchesTest {
 
   @Test
   void theSiteCommitsOnAndCatchesUpWhenEveryRelayOfTheSecondLevelLosesPower() {
+    makeTheLogHeavy();
     site.runMillis(500);
     int sequencer = site.leader();
     Map<Integer, Set<Integer>> before = tree();

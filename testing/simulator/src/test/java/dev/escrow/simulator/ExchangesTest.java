@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.base.Encoder;
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.node.parts.PartNetworks;
 import dev.escrow.world.Machine;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +167,81 @@ class ExchangesTest {
       load(STEP_MILLIS);
       assertThat(List.of(reachOfFra(0), reachOfFra(1))).containsOnly(Reach.CUT);
     }
+  }
+
+  @Test
+  void afterAHandOverOnlyTheSuccessorGetsDeliveries() {
+    getBusy();
+    Machine old = rig.machine(FRA, primaries[FRA][0]);
+    old.execute(() -> rig.parts(FRA, old.id().number()).getFirst().handOver(() -> {}));
+    rig.pass(150);
+    assertThat(rig.primary(FRA, 0)).isNotEqualTo(old.id().number());
+
+    Set<Integer> served = new HashSet<>();
+    rig.world
+        .wires()
+        .filter(
+            (from, to, channel, message) -> {
+              boolean isDelivery =
+                  channel == Channel.SITES && PartNetworks.partOf(message, PARTS) == PARTS;
+              if (isDelivery && from.equals(exchangeAt(FRA).id()) && to.site() == FRA) {
+                served.add(to.number());
+              }
+              return false;
+            });
+    rig.pass(200);
+
+    assertThat(served).containsExactlyInAnyOrder(rig.primary(FRA, 0), rig.primary(FRA, 1));
+  }
+
+  @Test
+  void aProbeOfThePathsLengthStillArrives() {
+    getBusy();
+    List<Integer> longest = new ArrayList<>();
+    rig.world
+        .wires()
+        .filter(
+            (_, _, channel, message) -> {
+              if (channel == Channel.EXPRESS && message.length >= Network.MAX_DATAGRAM_BYTES) {
+                longest.add(message.length);
+              }
+              return false;
+            });
+    var loss = rig.world.wires().filter((from, _, _, _) -> from.equals(exchangeAt(IAD).id()));
+    load(100);
+    loss.heal();
+    load(1_500);
+
+    assertThat(longest).isNotEmpty().containsOnly(Network.MAX_DATAGRAM_BYTES);
+  }
+
+  @Test
+  void primariesWriteStraightOverAPathThatLosesLongDatagrams() {
+    getBusy();
+    rig.world
+        .wires()
+        .filter(
+            (from, to, channel, message) ->
+                channel == Channel.EXPRESS && from.site() != to.site() && message.length > 150);
+    load(3_500);
+    startWatching();
+    load(1_500);
+
+    assertThat(seen).containsOnly(Set.of(Reach.UP));
+    assertThat(crossings).isZero();
+  }
+
+  @Test
+  void theLongestCrossingStopsNoExchange() {
+    getBusy();
+    var crossing = new Encoder().tag(3).count(1).count(0).count(primaries[FRA][0]);
+    byte[] message = crossing.blob(new byte[Network.MAX_MESSAGE_BYTES - 12]).take();
+    exchangeAt(IAD)
+        .send(exchangeAt(FRA).id(), Channel.SITES, PartNetworks.tagged(message, PARTS, PARTS));
+    load(1_500);
+
+    assertThat(exchangeAt(FRA).isUp()).isTrue();
+    assertThat(seen).noneMatch(reaches -> reaches.contains(Reach.CUT));
   }
 
   private Reach reachOfFra(int part) {

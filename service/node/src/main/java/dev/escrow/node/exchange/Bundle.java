@@ -25,6 +25,7 @@ sealed interface Bundle {
    */
   record Outgoing(
       int part,
+      long epoch,
       long nanos,
       long echoNanos,
       long gapNanos,
@@ -58,7 +59,7 @@ sealed interface Bundle {
   record Carried(int part, int sender, int receiver, byte[] datagram) implements Piece {
     @Override
     public int bytes() {
-      return 5 + datagram.length;
+      return CARRIED_BYTES + datagram.length;
     }
   }
 
@@ -75,10 +76,15 @@ sealed interface Bundle {
 
   int NOBODY = Cluster.MAX_NODES_PER_SITE;
 
+  /** What a {@link Carried} adds to its datagram, and a {@link Crossing} to its pieces. */
+  int CARRIED_BYTES = 5;
+
+  int CROSSING_BYTES = 1;
+
   default byte[] encode(Encoder out) {
     switch (this) {
       case Outgoing it -> {
-        out.tag(0).count(it.part).word(it.nanos).word(it.echoNanos);
+        out.tag(0).count(it.part).count(it.epoch).word(it.nanos).word(it.echoNanos);
         out.count(it.gapNanos - 1).count(it.dueInNanos).flag(it.isLeaving);
         write(it.farExchanges, it.slips, out);
       }
@@ -121,6 +127,7 @@ sealed interface Bundle {
       case 0 ->
           new Outgoing(
               in.below(parts),
+              in.count(),
               in.word(),
               in.word(),
               in.below(Integer.MAX_VALUE) + 1L,

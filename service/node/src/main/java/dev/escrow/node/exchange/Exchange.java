@@ -38,10 +38,14 @@ final class Exchange {
 
   private static final long SHORTEST_GAP_NANOS = Millis.toNanos(4);
 
+  /** Far more than a beat brings a part, and far less than a message can hold. */
+  private static final int MOST_SLIPS = 1_024;
+
   /** A part's primary at this site. */
   private static final class Near {
     final List<Slip> slips = new ArrayList<>();
     int node = NOBODY;
+    long epoch;
     long heardNanos;
     long clockNanos;
     boolean isServed;
@@ -69,8 +73,8 @@ final class Exchange {
   private boolean isAwake;
   private long deliveredNanos;
 
-  /** Whether the last delivery came after a pause, so that the sockets may still hold the old. */
-  private boolean isResuming;
+  /** When a delivery last came after a pause. */
+  private long resumedNanos;
 
   private long round;
   private boolean isGathering;
@@ -82,7 +86,8 @@ final class Exchange {
     this.post = post;
     loop = host.loop();
     site = host.self().site();
-    crossingBytes = datagramBytes - 1;
+    resumedNanos = loop.nanos() - GREET_EVERY_NANOS;
+    crossingBytes = datagramBytes - Bundle.CROSSING_BYTES;
     while (byPart.size() < parts) {
       byPart.add(new Near());
     }
@@ -94,22 +99,23 @@ final class Exchange {
   void hear(int from, Outgoing bundle) {
     long now = loop.nanos();
     wake(now);
-    Near near = byPart.get(bundle.part());
-    if (near.node != from) {
-      if (near.node != NOBODY && near.isServed && bundle.isLeaving()) {
-        return; // Its successor is here already.
-      }
-      near.slips.clear();
-    }
     long ageNanos = now - bundle.echoNanos();
     boolean isFresh = ageNanos >= 0 && ageNanos < STALE_NANOS;
-    near.node = from;
-    near.heardNanos = now;
-    near.clockNanos = bundle.nanos();
-    near.isServed = isFresh && !bundle.isLeaving();
-    near.hasBrought = true;
-    gapNanos = Math.clamp(bundle.gapNanos(), SHORTEST_GAP_NANOS, GREET_EVERY_NANOS);
-    slotNanos = now + bundle.dueInNanos();
+    Near near = byPart.get(bundle.part());
+    // A primary that has been succeeded may still have its last words carried.
+    if (near.node == NOBODY || bundle.epoch() >= near.epoch) {
+      if (near.node != from) {
+        near.slips.clear();
+      }
+      near.node = from;
+      near.epoch = bundle.epoch();
+      near.heardNanos = now;
+      near.clockNanos = bundle.nanos();
+      near.isServed = isFresh && !bundle.isLeaving();
+      near.hasBrought = true;
+      gapNanos = Math.clamp(bundle.gapNanos(), SHORTEST_GAP_NANOS, GREET_EVERY_NANOS);
+      slotNanos = now + bundle.dueInNanos();
+    }
     bundle.farExchanges().forEach(far -> meet(far, now));
     for (Slip slip : isFresh ? bundle.slips() : List.<Slip>of()) {
       var carried = new Carried(bundle.part(), from, slip.far().number(), slip.datagram());
@@ -194,15 +200,17 @@ final class Exchange {
 
   void hear(NodeId from, Crossing crossing) {
     long now = loop.nanos();
-    if (!isAwake || isResuming || now - deliveredNanos >= STALE_NANOS) {
+    if (!isAwake || isResuming(now) || now - deliveredNanos >= STALE_NANOS) {
       return;
     }
     meet(from, now);
     Far far = bySite.get(from.site());
     for (Piece piece : crossing.pieces()) {
-      if (piece instanceof Carried it && byPart.get(it.part()).node == it.receiver()) {
-        var sender = new NodeId(from.site(), it.sender());
-        byPart.get(it.part()).slips.add(new Slip(sender, it.datagram()));
+      if (piece instanceof Carried it) {
+        Near near = byPart.get(it.part());
+        if (near.node == it.receiver() && near.slips.size() < MOST_SLIPS) {
+          near.slips.add(new Slip(new NodeId(from.site(), it.sender()), it.datagram()));
+        }
       } else if (piece instanceof Greeting greeting && far.node == from.number()) {
         far.heardNanos = now;
         far.greeting = greeting;
@@ -210,16 +218,23 @@ final class Exchange {
     }
   }
 
+  /** Whether the sockets may still hold what came during a pause. */
+  private boolean isResuming(long nowNanos) {
+    return nowNanos - resumedNanos < GREET_EVERY_NANOS;
+  }
+
   private void deliver() {
     long now = loop.nanos();
-    isResuming = now - deliveredNanos >= STALE_NANOS;
+    if (now - deliveredNanos >= STALE_NANOS) {
+      resumedNanos = now;
+    }
     deliveredNanos = now;
     isAwake = false;
     for (int part = 0; part < byPart.size(); part++) {
       Near near = byPart.get(part);
       if (near.node != NOBODY && now - near.heardNanos < PRIMARY_SILENCE_NANOS) {
         isAwake = true;
-        List<Slip> slips = isResuming ? List.of() : near.slips;
+        List<Slip> slips = isResuming(now) ? List.of() : near.slips;
         post.toNeighbour(
             near.node, new Delivery(part, now, near.clockNanos, reached(part, now), slips));
       } else {

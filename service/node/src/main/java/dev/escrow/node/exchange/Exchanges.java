@@ -19,6 +19,7 @@ public final class Exchanges {
   }
 
   private final Host host;
+  private final int datagramBytes;
   private final Predicate<NodeId> refuses;
   private final Exchange exchange;
   private final List<Outlet> outlets;
@@ -29,6 +30,7 @@ public final class Exchanges {
   public Exchanges(
       Host host, int count, int datagramBytes, Predicate<NodeId> refuses, Parts parts) {
     this.host = host;
+    this.datagramBytes = datagramBytes;
     this.refuses = refuses;
     var post = new Post(host);
     exchange = new Exchange(host, count, datagramBytes, post);
@@ -56,17 +58,20 @@ public final class Exchanges {
    *
    * @param hasApplied whether the primary has just applied a record, and sent what that called for
    */
-  public void advise(int part, int node, Cadence cadence, boolean hasApplied) {
-    outlets.get(part).advise(node, cadence, hasApplied);
+  public void advise(int part, long epoch, int node, Cadence cadence, boolean hasApplied) {
+    outlets.get(part).advise(epoch, node, cadence, hasApplied);
   }
 
   /** Returns false if that datagram of the part must go straight. */
   public boolean take(int part, NodeId to, byte[] datagram) {
-    return to.site() != host.self().site() && outlets.get(part).take(to, datagram);
+    return to.site() != host.self().site()
+        && Bundle.CROSSING_BYTES + Bundle.CARRIED_BYTES + datagram.length <= datagramBytes
+        && outlets.get(part).take(to, datagram);
   }
 
   private void receive(NodeId from, byte[] message) {
-    if (refuses.test(from)) {
+    boolean isNear = from.site() == host.self().site();
+    if (refuses.test(from) || (!isNear && message.length > datagramBytes)) {
       return;
     }
     Bundle bundle;
@@ -75,7 +80,6 @@ public final class Exchanges {
     } catch (MalformedException _) {
       return;
     }
-    boolean isNear = from.site() == host.self().site();
     switch (bundle) {
       case Bundle.Outgoing it when isNear -> exchange.hear(from.number(), it);
       case Bundle.Delivery it when isNear -> outlets.get(it.part()).hear(from.number(), it);

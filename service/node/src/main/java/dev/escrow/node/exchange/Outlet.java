@@ -54,6 +54,7 @@ final class Outlet {
   private final ArrayDeque<Long> unanswered = new ArrayDeque<>();
 
   private volatile boolean isAllowed;
+  private long epoch;
   private int advised = NOBODY;
   private long advisedNanos;
   private Cadence cadence = new Cadence(1, 0);
@@ -80,7 +81,8 @@ final class Outlet {
   }
 
   /** Takes the sequencer's word to this primary. */
-  void advise(int node, Cadence latest, boolean hasApplied) {
+  void advise(long ownEpoch, int node, Cadence latest, boolean hasApplied) {
+    epoch = ownEpoch;
     advised = node;
     advisedNanos = loop.nanos();
     cadence = latest;
@@ -149,7 +151,8 @@ final class Outlet {
           Math.floorMod(cadence.slotNanos() - gapNanos / GAP_PER_LEAD - now, gapNanos);
       post.toNeighbour(
           exchange,
-          new Outgoing(part, now, echoNanos, gapNanos, dueInNanos, !isWanted, farExchanges, slips));
+          new Outgoing(
+              part, epoch, now, echoNanos, gapNanos, dueInNanos, !isWanted, farExchanges, slips));
       wantedNanos = isWanted ? now : wantedNanos;
       sentNanos = now;
       noteUnanswered(now);

@@ -237,6 +237,15 @@ public final class SiteLinks implements Pipes {
     }
   }
 
+  public boolean loseLongDatagrams() {
+    for (SiteLink link : links) {
+      if (link.longDatagrams.areLost() && link.reach() == Reach.UP) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isBlocked(SiteLink link) {
     return Reachability.has(reachability.view().blocked(), link.site);
   }

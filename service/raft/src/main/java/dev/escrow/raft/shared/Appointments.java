@@ -216,20 +216,22 @@ final class Appointments {
       case HUNG_UP, RESIGNED -> true;
       case SERVING ->
           primary.epoch() == 0
-              || (isSilent(nowNanos) && !isSettlingIn(nowNanos))
+              || isSilent(nowNanos)
               || volunteers.stream()
                   .anyMatch(each -> each.node() == primary.node() && !isPrimary(each));
     };
   }
 
   private boolean isSilent(long nowNanos) {
-    return nowNanos - aliveNanos >= SILENCE_NANOS + ((1 << mistakes) - 1) * MISTAKE_NANOS
+    long patienceNanos = SILENCE_NANOS + ((1 << mistakes) - 1) * MISTAKE_NANOS;
+    long leastNanos = isSettlingIn(nowNanos) ? LONGEST_BUSY_NANOS : 0;
+    return nowNanos - aliveNanos >= Math.max(patienceNanos, leastNanos)
         || nowNanos - heardNanos >= (1 + mistakes) * LONGEST_BUSY_NANOS;
   }
 
   /**
-   * An heir has just been heard, and meets all of its part's callers and links on cold code. Any
-   * other node would stand still in turn, and without a briefing.
+   * An heir meets all of its part's callers and links on cold code, so it counts as busy. Any other
+   * node would stand still in turn, and without a briefing.
    */
   private boolean isSettlingIn(long nowNanos) {
     return primary.inherited() && nowNanos - appointedNanos < LONGEST_COLD_NANOS;

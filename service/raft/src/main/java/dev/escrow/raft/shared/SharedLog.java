@@ -75,7 +75,7 @@ public final class SharedLog {
      * @param exchange the node through which the site's primaries should write to other sites
      * @param hasApplied whether the word has had the primary apply a record
      */
-    void heeded(int part, int exchange, Cadence cadence, boolean hasApplied);
+    void heeded(int part, long epoch, int exchange, Cadence cadence, boolean hasApplied);
   }
 
   private final Host host;
@@ -95,7 +95,7 @@ public final class SharedLog {
   private final TeamPlan plan;
   private final Vacancies vacancies;
   private final Headroom headroom;
-  private Beats beats = (_, _, _, _) -> {};
+  private Beats beats = (_, _, _, _, _) -> {};
   private Teams teams;
   private @Nullable PartRecord newestRecord;
   private Members plannedFor = Members.NONE;
@@ -514,7 +514,7 @@ public final class SharedLog {
 
       @Override
       public void heeded(Word word, boolean hasApplied) {
-        beats.heeded(feed.part, word.advice().exchange(), word.cadence(), hasApplied);
+        beats.heeded(feed.part, word.epoch(), word.advice().exchange(), word.cadence(), hasApplied);
       }
 
       @Override

@@ -4,11 +4,11 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 
 /** How many bytes a second a part logs, which tells its sequencer how hard its team works. */
 final class Traffic {
-  /** A call takes about 56 bytes, so this is 2,000 calls a second. */
-  static final double BUSY_BYTES = 112_000;
+  /** A call takes about 38 bytes on small machines, so this is 2,000 calls a second. */
+  static final double BUSY_BYTES = 76_000;
 
   /** The calls that these bytes stand for cost a front about a third of a small machine's core. */
-  private static final double BYTES_PER_FRONT = 1_400_000;
+  private static final double BYTES_PER_FRONT = 950_000;
 
   private static final double TICKS_PER_SECOND = 1e9 / TICK_NANOS;
   private static final double PEAK_LASTS_TICKS = 120 * TICKS_PER_SECOND;

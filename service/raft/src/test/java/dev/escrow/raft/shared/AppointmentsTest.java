@@ -38,6 +38,20 @@ class AppointmentsTest {
   }
 
   @Test
+  void aNewHeirMayStandStillAsLongAsABusyPrimaryUnlessItHangsUp() {
+    part.resign(new Resign(1, true, 2), 0);
+    appoint(TEAM, 0);
+    assertThat(part.decide(TEAM, Appointments.LONGEST_BUSY_NANOS - 1)).isEmpty();
+    assertThat(part.decide(TEAM, Appointments.LONGEST_BUSY_NANOS)).isPresent();
+
+    var other = new Appointments(new Appoint(0, 1, 0, 10, false), 0);
+    other.resign(new Resign(1, true, 2), 0);
+    other.applied(other.decide(TEAM, 0).orElseThrow(), 0);
+    other.hungUp(2);
+    assertThat(other.decide(TEAM, 1)).isPresent();
+  }
+
+  @Test
   void afterAHangUpTheSuccessorLeadsAtOnceAndIsBackedLater() {
     part.hungUp(0);
     assertThat(appoint(TEAM, 0).node()).isEqualTo(1);

@@ -98,13 +98,20 @@ class CastingTest {
   }
 
   @Test
+  void aBusyPartKeepsItsStrainedPrimary() {
+    Casting casting = casting(Condition.FIT, Condition.STARVED, Condition.FIT, Condition.FIT);
+
+    assertThat(ticksKept(ledBy(1), casting, 1_000, BUSY)).isEqualTo(1_000);
+  }
+
+  @Test
   void aFloodedPartKeepsItsFullPrimaryIfNoMachineIsBetterAndGetsMoreFronts() {
     Casting casting = largeSite();
     hear(1, FAST, 0);
     Tenure tenure = ledBy(1);
 
     assertThat(ticksKept(tenure, casting, 1_000, BUSY)).isEqualTo(1_000);
-    assertThat(tenure.traffic.extraFronts()).isEqualTo(2);
+    assertThat(tenure.traffic.extraFronts()).isEqualTo(3);
   }
 
   @Test

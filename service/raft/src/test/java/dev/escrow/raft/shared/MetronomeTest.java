@@ -79,6 +79,13 @@ class MetronomeTest {
     assertThat(gapAfterASecondWith(Metronome.AMPLE_PERCENT)).isEqualTo(16 * MILLI);
   }
 
+  @Test
+  void aNearlyFullMachineWidensTheGapAsFarAsATick() {
+    assertThat(gapAfterASecondWith(25)).isEqualTo(16 * MILLI);
+    assertThat(gapAfterASecondWith(20)).isEqualTo(20 * MILLI);
+    assertThat(gapAfterASecondWith(0)).isEqualTo(25 * MILLI);
+  }
+
   private long gapAfterASecondWith(int ownIdlePercent) {
     for (int tick = 0; tick < 40; tick++) {
       metronome.tick(NODES, ownIdlePercent, 0);
