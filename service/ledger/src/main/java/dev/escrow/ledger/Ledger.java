@@ -543,7 +543,7 @@ public final class Ledger {
         parts.books,
         parts.writeOffEvents,
         parts.unheardCloses,
-        parts.freezes);
+        parts.freezes::wasUnfrozen);
   }
 
   /** What has been written off the accounts that this site stewards, from that position on. */

@@ -1,6 +1,5 @@
 package dev.escrow.ledger.read;
 
-import dev.escrow.ledger.billing.Freezes;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.hold.UnheardCloses;
 import dev.escrow.ledger.holder.Holdings;
@@ -13,6 +12,7 @@ import dev.escrow.ledger.steward.Books;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * This site's parts of accounts' balances, as of its feed's newest event. It asks no other site,
@@ -24,7 +24,7 @@ public record SiteSums(
     Books books,
     WriteOffEvents writeOffs,
     UnheardCloses unheard,
-    Freezes freezes) {
+    Predicate<Key> wasUnfrozen) {
   /**
    * One account's figures.
    *
@@ -69,7 +69,7 @@ public record SiteSums(
   private Part stated(
       Key account, long purchased, long remaining, boolean isStewards, Map<Integer, Long> spent) {
     return site.upgrade.active() >= ProtocolVersion.FOURTH
-        ? new Part(purchased, remaining, isStewards, spent, freezes.wasUnfrozen(account))
+        ? new Part(purchased, remaining, isStewards, spent, wasUnfrozen.test(account))
         : new Part(purchased, remaining, isStewards, Map.of(), false);
   }
 }
