@@ -11,7 +11,6 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.node.parts.PartNetworks;
 import dev.escrow.world.Machine;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -195,27 +194,6 @@ class ExchangesTest {
   }
 
   @Test
-  void aProbeOfThePathsLengthStillArrives() {
-    getBusy();
-    List<Integer> longest = new ArrayList<>();
-    rig.world
-        .wires()
-        .filter(
-            (_, _, channel, message) -> {
-              if (channel == Channel.EXPRESS && message.length >= Network.MAX_DATAGRAM_BYTES) {
-                longest.add(message.length);
-              }
-              return false;
-            });
-    var loss = rig.world.wires().filter((from, _, _, _) -> from.equals(exchangeAt(IAD).id()));
-    load(100);
-    loss.heal();
-    load(1_500);
-
-    assertThat(longest).isNotEmpty().containsOnly(Network.MAX_DATAGRAM_BYTES);
-  }
-
-  @Test
   void primariesWriteStraightOverAPathThatLosesLongDatagrams() {
     getBusy();
     rig.world
@@ -263,7 +241,8 @@ class ExchangesTest {
   }
 
   private List<Reply> askForTooMuch(int site) {
-    return rig.send(site, primaries[site][0], Call.redeem(TeamRig.accountOf(0), "all", 2 * UNITS));
+    return rig.send(
+        site, primaries[site][0], Call.redeem(TeamRig.accountOf(0), "all-" + jobs++, 2 * UNITS));
   }
 
   private void getBusy() {

@@ -13,6 +13,7 @@ import dev.escrow.node.SiteMember;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.workload.model.Wan;
+import dev.escrow.world.Hardware;
 import dev.escrow.world.Machine;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.World;
@@ -45,7 +46,12 @@ final class Rig {
   }
 
   Rig(long seed, int parts, List<Integer> sizes, String... sites) {
+    this(seed, Hardware.INSTANT, parts, sizes, sites);
+  }
+
+  Rig(long seed, Hardware hardware, int parts, List<Integer> sizes, String... sites) {
     world = new World(seed);
+    world.setHardware(hardware);
     Wan wan = Story.NETWORK.only(List.of(sites));
     world.wires().setDelays((from, to) -> wan.oneWayNanos(from.site(), to.site()));
     var topology =
