@@ -572,9 +572,11 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [A fenced site's IDs go into the log](a-fenced-sites-ids-in-the-log.md) | Stands |
 | [A node's fixed share](a-nodes-fixed-share.md) | Stands |
 | [A team is not a site](a-team-is-not-a-site.md) | Stands |
+| [An exchange for each site](an-exchange-for-each-site.md) | Stands |
 | [An oracle for expiry and credits](an-oracle-for-expiry.md) | Stands |
 | [One budget for the archiver's memory](archive-memory.md) | Stands |
 | [The customer's 436 machines at release 1.1.0](customer-machines-at-1-1.md) | Record |
+| [When to move a primary](moving-a-primary.md) | Stands |
 | [An order reaches every part or none](orders-to-every-part.md) | Stands |
 | [Comparing each site's spending](spending-by-site.md) | Stands |
 | [The peak after the fixes to release 1.1.0](the-peak-after-the-fixes.md) | Record |
@@ -583,6 +585,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Where a return's time goes](where-a-return-goes.md) | Record |
 | [A write-off is like an open hold](write-offs-as-holds.md) | Stands |
 | Bug: [Bug: a call that a library merged got another verdict than alone](bug-a-batchs-refusal-became-each-calls.md) | Fixed |
+| Bug: [A cold heir was taken for dead](bug-a-cold-heir-was-taken-for-dead.md) | Fixed |
 | Bug: [A failed sweep or a damaged file stopped the copying](bug-a-failed-task-stops-the-archiver.md) | Fixed in part |
 | Bug: [A clock that was hours fast made an expiry take lasting units](bug-a-far-clock-told-nobody.md) | Fixed |
 | Bug: [Bug: Java's feed readers stayed at the one node that refused their token](bug-a-feed-reader-stayed-at-a-refusing-node.md) | Fixed |
@@ -635,6 +638,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A finalize from release 1.0 made old holds' captures `expired`](bug-old-holds-at-a-finalize.md) | Fixed in part |
 | Bug: [A credit paid for spending that was over a day old](bug-old-spending-was-written-off.md) | Fixed in part |
 | Bug: [Bug: in a divided cluster, `oldest` was no cursor](bug-oldest-was-no-cursor.md) | Fixed |
+| Bug: [One site's stall doubled the packets on every link](bug-one-stall-doubled-every-links-packets.md) | Fixed |
 | Bug: [The manual's way to replace a site's only node was refused](bug-only-node-add-two.md) | Fixed |
 | Bug: [A node outside the team turned valid calls away, and charged a stale one](bug-passed-calls.md) | Fixed |
 | Bug: [A purchase from after a fence was taken to be written off](bug-purchase-hides-behind-a-write-off.md) | Fixed |
@@ -649,6 +653,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A revoked token still read from the archiver](bug-revoked-token-at-the-archiver.md) | Fixed |
 | Bug: [One flipped bit gave wrong answers that were called complete](bug-rot-in-the-archive.md) | Fixed in part |
 | Bug: [Bug: batches of `{}` kept a node's other callers waiting](bug-scraps-blocked-a-listener.md) | Fixed |
+| Bug: [Shorter entries meant fewer fronts](bug-shorter-entries-meant-fewer-fronts.md) | Fixed |
 | Bug: [An edit could retire a site down to one node](bug-site-retired-to-one-node.md) | Fixed |
 | Bug: [A restored divided site said that it had stopped, and gave yeses](bug-stopped-site-serves-on.md) | Fixed |
 | Bug: [A summary trusted a site's clock, and a list left a site out](bug-summary-trusted-a-sites-clock.md) | Fixed |
@@ -656,6 +661,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The audit skipped accounts in doubt, and called right refusals wrong](bug-the-audit-skipped-accounts-in-doubt.md) | Fixed |
 | Bug: [Bug: Python and TypeScript refused the cursor `"0"` in a divided cluster](bug-the-cursor-0-as-a-text.md) | Fixed |
 | Bug: [The benchmark's driver held retries back](bug-the-driver-held-retries-back.md) | Fixed |
+| Bug: [Three faults of the first exchange](bug-the-first-exchange.md) | Fixed |
+| Bug: [The benchmark's meter made 3,500 handshakes as the load began](bug-the-meter-shook-hands-at-the-start.md) | Fixed |
 | Bug: [Bug: the roll call waits for the parts' replay](bug-the-roll-call-waits-for-the-parts.md) | Fixed in part |
 | Bug: [The vault deleted what it could not read, and was slow to find rot](bug-the-vault-deleted-what-it-could-not-read.md) | Fixed |
 | Bug: [Three lost disks took a fenced site's IDs](bug-three-disks-took-a-fenced-sites-ids.md) | Fixed |

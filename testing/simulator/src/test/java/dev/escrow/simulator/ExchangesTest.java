@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.base.Encoder;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
@@ -18,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three busy sites of 14 nodes and two parts. The first is the steward. */
 @Tag("long")
@@ -107,6 +109,21 @@ class ExchangesTest {
     load(300);
     assertThat(exchanges[FRA]).isNotEqualTo(first);
     assertThat(straight).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "other sites write to a dead exchange until they have missed it",
+      withExceptions = KnownBug.class)
+  void aRefusalThatMeetsAnExchangesDeathIsInTime() {
+    getBusy();
+    exchangeAt(FRA).killSilently();
+    List<Reply> refusal = askForTooMuch(FRA);
+    load(500);
+
+    List<String> answers = refusal.stream().map(Rig::text).toList();
+    KnownBug.showsIf(answers.isEmpty() || answers.contains("unavailable"), "it got " + answers);
+    assertThat(answers).containsExactly("insufficient");
   }
 
   @Test

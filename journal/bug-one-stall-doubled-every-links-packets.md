@@ -1,0 +1,13 @@
+# One site's stall doubled the packets on every link
+
+**Who found it.** A run of the peak on 436 one-core machines, with packets counted by kind.
+
+**How it showed.** With no fault, nearly every link counted as troubled for the whole run. Such a link sends its heartbeats every 20 ms instead of 40.
+
+**The cause.** A site tells all others when any link to it last broke, and each of them is then wary for 2 s on its own link to that site. Among 12 busy primaries, one stalls more often than that. The further packets made them busier, and they stalled more.
+
+**The fix.** While either end is short of processor time and no site is cut off, a link is wary only when it is not up, or has lost packets of its own. Idle machines and partitioned sites behave as before.
+
+**What it costs.** A busy link does not prepare for losses that have so far hit only other links. That holds in large undivided sites too. We have not repeated the lossy workloads on separate machines.
+
+**The test** is `BusyLinksTest`, which counted 50 datagrams a second before the fix, against 25 in the calm.
