@@ -2,7 +2,7 @@
 
 Status: stands. The gains are small, and most are computed from profiles. None has been timed by itself on separate machines.
 
-**Decision.** The Java library probes a large site's spare nodes every 2 s. Code that runs at each tick or entry uses loops. From version 14, a large site's entries leave out the keys that its teams can hash again.
+**Decision.** The Java library probes a large divided site's spare nodes every 2 s. Code that runs at each tick or entry uses loops. From version 14, a large site's entries leave out the keys that its teams can hash again.
 
 ## The problem
 
@@ -24,7 +24,9 @@ The profile is flat. Code that runs 40 to 100 times a second is not optimised fo
 
 One call in 500 is repeated at a node of the caller's choice. That opens a stream for the part, which the library kept for 30 s and probed five times a second, so that it could date a further call at once. Nearly every door spent 1.3 to 1.9% on answering probes, besides their packets, and we infer that these streams sent them.
 
-In a large site, a node that is no front, does not lead and has no open call is now probed every 2 s. A call for it first waits one round trip for a reading of its clock, and so keeps its whole time. `LargeSiteTest` counts 5 probes in 10 s, against over 40 for a front. A library that is looking for a node probes all of them as before.
+In a large divided site, a node that is no front, does not lead and has no open call is now probed every 2 s. A call for it first waits one round trip for a reading of its clock, and so keeps its whole time. `LargeSiteTest` counts 5 probes in 10 s, against over 40 for a front. A library that is looking for a node probes all of them as before.
+
+At first that held for undivided sites too. Two flooded sites of twenty then read 20,585 attempts in `RetriedOverloadTest` instead of 17,465, which is over its limit. We did not trace why, and keep the change only where we had measured its cause.
 
 ## Loops for streams
 

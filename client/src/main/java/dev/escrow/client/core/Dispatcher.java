@@ -171,6 +171,11 @@ public final class Dispatcher {
     alarms.set(attempt, lastExpiryNanos);
   }
 
+  /** Says that this is one of several, each for a part of its site's accounts. */
+  public void noteDivided() {
+    router.noteDivided();
+  }
+
   /** From now on no attempt waits beyond its own time. */
   void stopParking() {
     parks = false;

@@ -25,6 +25,9 @@ public final class Dispatchers {
       while (byPart.size() < Math.min(parts, Parts.MAX)) {
         byPart.add(ofPart.apply(byPart.size()));
       }
+      if (parts > 1) {
+        byPart.forEach(Dispatcher::noteDivided);
+      }
     }
   }
 

@@ -67,6 +67,7 @@ final class Router {
   private int lastScouted;
   private @Nullable Link avoided;
   private long avoidedNanos;
+  private boolean isDivided;
 
   /** Clients start at different nodes, so that they do not all lean on the same follower. */
   Router(List<Link> links, Timers timers, int firstNode) {
@@ -78,6 +79,11 @@ final class Router {
     this.lastServedNanos = timers.nanos();
     best.maybeOpen();
     chooseFronts();
+  }
+
+  /** A node may then have a stream for each part, and most of them are spare. */
+  void noteDivided() {
+    isDivided = true;
   }
 
   private boolean isLargeSite() {
@@ -242,7 +248,7 @@ final class Router {
     }
     boolean isSpare =
         isLargeSite() && !searching && link != best && !dialled.get(link.node) && !isLeader(link);
-    return isSpare ? SPARE_QUIET_NANOS : NodeClock.FRESH_NANOS;
+    return isDivided && isSpare ? SPARE_QUIET_NANOS : NodeClock.FRESH_NANOS;
   }
 
   private boolean isLeader(Link link) {

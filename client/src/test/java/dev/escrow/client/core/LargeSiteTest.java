@@ -121,7 +121,8 @@ class LargeSiteTest {
   }
 
   @Test
-  void aNodeThatGotOnePinnedCallIsSeldomProbed() {
+  void aNodeThatGotOnePinnedCallIsSeldomProbedInADividedSite() {
+    dispatcher.noteDivided();
     call(5, 100);
     site.runMillis(10_500);
     assertThat(answeredBy).containsExactly(5);
@@ -132,6 +133,7 @@ class LargeSiteTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 300, 600, 1900})
   void aPinnedCallKeepsItsTimeAtANodeThatIsSeldomProbed(int quietMillis) {
+    dispatcher.noteDivided();
     call(5, 100);
     site.runMillis(quietMillis);
     long deadlineNanos = site.nanos() + 5_000 * MS; // A sixth is kept back for slewed clocks.

@@ -86,9 +86,15 @@ final class Clients implements Service {
               (node, stream) -> new ClientStream(world, nodes.get(node), part, stream, oneWayNanos);
       String name = workload.wan().sites().get(site);
       IntFunction<Dispatcher> dispatcher =
-          part ->
-              new Dispatcher(
-                  name, nodes.size(), connector.apply(part), timers, world.splitRandom());
+          part -> {
+            var made =
+                new Dispatcher(
+                    name, nodes.size(), connector.apply(part), timers, world.splitRandom());
+            if (testbed.parts() > 1) {
+              made.noteDivided();
+            }
+            return made;
+          };
       dispatchers.add(
           Stream.generate(() -> IntStream.range(0, testbed.parts()).mapToObj(dispatcher).toList())
               .limit(testbed.clients())

@@ -48,7 +48,11 @@ final class RetryingCallers {
   private Dispatcher connect(String site, List<SimulatedNode> nodes, int part) {
     Connector connector =
         (node, stream) -> new ClientStream(story.world, nodes.get(node), part, stream, 500_000);
-    return new Dispatcher(site, nodes.size(), connector, story.timers(), random.split());
+    var made = new Dispatcher(site, nodes.size(), connector, story.timers(), random.split());
+    if (story.file.parts() > 1) {
+      made.noteDivided();
+    }
+    return made;
   }
 
   /** Makes attempts until the call is decided. */

@@ -269,7 +269,7 @@ public final class SiteLink {
     wasCut = newReach == Reach.CUT || (wasCut && newReach != Reach.UP);
     reach = newReach;
     relay = newRelay;
-    if (!isThrifty()) {
+    if (!heedsOnlyOwnLosses()) {
       troubleNanos =
           reach == Reach.UP
               ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
@@ -328,17 +328,21 @@ public final class SiteLink {
     return thrift.isNeeded(home.host.loop(), farIdleProcessors);
   }
 
-  /**
-   * Whether it gathers messages, and is wary only after losses of its own. A busy leader's stall
-   * passes for a break on all of its links, and every link of every other site would otherwise
-   * double its packets. But a partitioned site's callers have no time to spare.
-   */
-  private boolean isThrifty() {
+  /** A partitioned site's callers have no time to spare, even on its shortest links. */
+  private boolean gathers() {
     return reachability.view().cut() == 0 && isBusy();
   }
 
+  /**
+   * A busy primary's stall passes for a break on all of its links, and every link of every other
+   * site would otherwise double its packets.
+   */
+  private boolean heedsOnlyOwnLosses() {
+    return thrift.isDivided() && gathers();
+  }
+
   private long leastGapNanos() {
-    return isThrifty() ? thrift.gapNanos() : 0;
+    return gathers() ? thrift.gapNanos() : 0;
   }
 
   boolean pipeHasRoom() {
@@ -535,7 +539,7 @@ public final class SiteLink {
       owesReceipt |= !packet.load().frames().isEmpty() || !packet.load().segments().isEmpty();
     } else if (leader.heardByDatagram(packet, firstHand, home.leaderEpoch.number())) {
       reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
-      troubleNanos = isThrifty() ? nowNanos : troubleNanos;
+      troubleNanos = heedsOnlyOwnLosses() ? nowNanos : troubleNanos;
     }
     packet.load().frames().forEach(frames::offer);
     for (Pipe.Segment segment : packet.load().segments()) {
@@ -608,7 +612,7 @@ public final class SiteLink {
   }
 
   private void resendIfLost(LaneSender<?> lane, Packet packet, long echoedNanos, long nowNanos) {
-    if (lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos).isPresent() && isThrifty()) {
+    if (lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos).isPresent() && heedsOnlyOwnLosses()) {
       troubleNanos = nowNanos;
     }
     long byConnectionNanos = echoedNanos - Millis.toNanos(packet.connectionLagMillis());

@@ -13,8 +13,7 @@ import java.util.stream.IntStream;
  * <p>The promised waits allow for each site's longest link. A shorter link spends part of the
  * difference, and is then still no slower than that one. See journal/the-leaders-packets.md.
  */
-record Thrift(
-    boolean ownSiteIsLarge, boolean farSiteIsLarge, double busyIdleProcessors, long gapNanos) {
+record Thrift(boolean ownSiteIsLarge, boolean farSiteIsLarge, boolean isDivided, long gapNanos) {
   private static final int LARGE_SITE_NODES = 8;
   private static final double BUSY_IDLE_PROCESSORS = 0.5;
 
@@ -35,7 +34,7 @@ record Thrift(
     return new Thrift(
         cluster.members().get(own).size() >= LARGE_SITE_NODES,
         cluster.members().get(far).size() >= LARGE_SITE_NODES,
-        cluster.parts() > 1 ? PRIMARYS_BUSY_IDLE_PROCESSORS : BUSY_IDLE_PROCESSORS,
+        cluster.parts() > 1,
         Millis.toNanos(Math.clamp(spareMillis / CROSSINGS, 0, LONGEST_GAP_MILLIS)));
   }
 
@@ -47,6 +46,7 @@ record Thrift(
   }
 
   boolean isNeeded(Loop loop, double farIdleProcessors) {
+    double busyIdleProcessors = isDivided ? PRIMARYS_BUSY_IDLE_PROCESSORS : BUSY_IDLE_PROCESSORS;
     return (farSiteIsLarge && farIdleProcessors < busyIdleProcessors)
         || (ownSiteIsLarge && loop.idleProcessors() < busyIdleProcessors);
   }
