@@ -68,7 +68,7 @@ Clients send to every part, so each part asks them for half of its gap between b
 
 ### Relays in two levels
 
-Only a heavy log has them now: see [the peak on 436 machines](the-peak-on-436-machines.md#what-each-change-gains-by-itself).
+From version 14, small machines have them only for a heavy log: see [the peak on 436 machines](the-peak-on-436-machines.md#what-each-change-gains-by-itself).
 
 The shared log is 5 MB a second at iad's peak, and a byte costs its sender about 5 ns. A relay of eleven would spend over a quarter of its core on bytes, and a third on their packets (computed). With three relays that each serve four more (`Branches`), no node sends over four copies, and a relay with no part was 31 to 56% busy.
 The price is two more hops, and a quarter of the site in each commit's path. Letting the relays take turns, entry by entry, would add no hop, but every stall of any node would then hold up a group (argued). Primaries and fronts now relay only if no other node can.

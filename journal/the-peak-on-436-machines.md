@@ -114,6 +114,8 @@ The variants ran in turn for 20 s each on the same loaded machines, and the seco
 
 These were not measured alone: the rules for [moving a primary](moving-a-primary.md), the beat that widens to 25 ms, sparing nodes with duties when a checkpoint is copied, and the changes between runs 5 and 6. Those are [the exchange's mended hand-over](bug-the-first-exchange.md), an heir's shorter allowance, and [the count of fronts](bug-shorter-entries-meant-fewer-fronts.md). Run 6 also began its load later after the start, and may have been luckier in its hosts.
 
+One level of relays has a price. In a simulated site of 33, two of its four relays that stall together take the majority with them, and the site then made 129 records instead of 170 while the sequencer resent. `StragglersTest` showed that, since it stalls two relays, which in two levels are seldom both near the root. So one level applies only where we measured its gain, on small machines from version 14.
+
 ## What lost, and wrong guesses
 
 - **A shorter beat.** We expected fewer packets to pay for it. At 8 ms fra's primaries sent 3,865 packets a second instead of about 3,300, the fronts were 72% busy instead of 66, and the median did not fall. It was not tried again with the exchange.

@@ -45,31 +45,8 @@ class BranchesTest {
     return tree;
   }
 
-  /** A log counts as heavy for most of a minute after such a burst. */
-  private void makeTheLogHeavy() {
-    int usualBytes = site.entryBytes;
-    site.entryBytes = 30_000;
-    site.runMillis(600);
-    site.entryBytes = usualBytes;
-    site.runMillis(1_000);
-  }
-
   @Test
-  void aLightLogPassesOnlyOneRelay() {
-    site.runMillis(500);
-    Map<Integer, Set<Integer>> tree = tree();
-
-    Set<Integer> relays = new TreeSet<>(tree.keySet());
-    relays.remove(site.leader());
-    assertThat(tree.get(site.leader())).isEqualTo(relays);
-    assertThat(tree.values()).allMatch(receivers -> receivers.size() <= 8);
-    assertThat(tree.values().stream().flatMap(Set::stream)).hasSize(NODES - 1);
-    assertThat(IntStream.range(0, PARTS).map(site::primary)).noneMatch(tree::containsKey);
-  }
-
-  @Test
-  void noNodeSendsOverFourCopiesOfAHeavyLogAndNoPrimarySendsAny() {
-    makeTheLogHeavy();
+  void noNodeSendsOverFourCopiesAndNoPrimarySendsAny() {
     site.runMillis(500);
     Map<Integer, Set<Integer>> tree = tree();
 
@@ -79,8 +56,27 @@ class BranchesTest {
   }
 
   @Test
+  void fromVersion14ALogPassesOnlyOneRelayOfSmallMachinesUntilItIsHeavy() {
+    site.takeCensus();
+    Map<Integer, Set<Integer>> tree = tree();
+
+    Set<Integer> relays = new TreeSet<>(tree.keySet());
+    relays.remove(site.leader());
+    assertThat(tree.get(site.leader())).isEqualTo(relays);
+    assertThat(tree.values()).allMatch(receivers -> receivers.size() <= 9);
+    assertThat(tree.values().stream().flatMap(Set::stream)).hasSize(NODES - 1);
+    assertThat(IntStream.range(0, PARTS).map(site::primary)).noneMatch(tree::containsKey);
+
+    int usualBytes = site.entryBytes;
+    site.entryBytes = 30_000;
+    site.runMillis(600);
+    site.entryBytes = usualBytes;
+    site.runMillis(1_500);
+    assertThat(tree().values()).allMatch(receivers -> receivers.size() <= 4);
+  }
+
+  @Test
   void theSiteCommitsOnAndCatchesUpWhenEveryRelayOfTheSecondLevelLosesPower() {
-    makeTheLogHeavy();
     site.runMillis(500);
     int sequencer = site.leader();
     Map<Integer, Set<Integer>> before = tree();

@@ -203,6 +203,18 @@ public final class Site {
     }
   }
 
+  /** Has the nodes learn that version 14 is active. */
+  void takeCensus() {
+    int node = primary(0);
+    onLoop(
+        node,
+        0,
+        () -> {
+          var _ = tally(node, 0).log.settingsOfSite();
+        });
+    runMillis(1_000);
+  }
+
   void handOver(int node, Runnable done) {
     DividedNode divided = dividedNodes.get(node);
     machine(node)

@@ -37,7 +37,22 @@ class StragglersTest {
 
   @Test
   void relaysThatStallCostTheSequencerNoFurtherCopy() {
+    assertThat(copiesWhileRelaysStall(busy(1), 2))
+        .as("copies, of which its own three relays need one each")
+        .isLessThan(3.1);
+  }
+
+  /** A second one would take the majority with it, and then the sequencer itself must resend. */
+  @Test
+  void norDoesOneOfFourInASingleLevel() {
     Site site = busy(1);
+    site.takeCensus();
+
+    assertThat(relays(site)).hasSize(4);
+    assertThat(copiesWhileRelaysStall(site, 1)).isLessThan(4.1);
+  }
+
+  private static double copiesWhileRelaysStall(Site site, int count) {
     int sequencer = site.leader();
     var sentBytes = new AtomicLong();
     site.world
@@ -50,7 +65,7 @@ class StragglersTest {
     long before = records(site);
 
     for (int round = 0; round < 3; round++) {
-      List<Integer> stalled = relays(site).stream().limit(2).toList();
+      List<Integer> stalled = relays(site).stream().limit(count).toList();
       stalled.forEach(node -> site.machine(node).pause());
       site.runMillis(300);
       stalled.forEach(node -> site.machine(node).resume());
@@ -59,9 +74,7 @@ class StragglersTest {
     }
 
     assertThat(site.leader()).isEqualTo(sequencer);
-    assertThat((double) sentBytes.get() / ((records(site) - before) * RECORD_BYTES))
-        .as("copies, of which its own three relays need one each")
-        .isLessThan(3.1);
+    return (double) sentBytes.get() / ((records(site) - before) * RECORD_BYTES);
   }
 
   /** {@link History} checks every entry that is applied. */

@@ -69,8 +69,8 @@ public interface StateMachine {
     return false;
   }
 
-  /** Whether a shared log has so many bytes that no node should send over four copies of them. */
-  default boolean isHeavy() {
+  /** Whether a shared log passes two levels of relays, so that none sends over four copies. */
+  default boolean isBranched() {
     return false;
   }
 

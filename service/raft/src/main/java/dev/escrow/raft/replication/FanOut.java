@@ -92,7 +92,7 @@ final class FanOut {
       return;
     }
     int groupSize = Math.ceilDiv(streaming.size(), roles.groups());
-    long copies = machine.isHeavy() ? Branches.copiesInTurn(groupSize) : groupSize;
+    long copies = machine.isBranched() ? Branches.copiesInTurn(groupSize) : groupSize;
     delayTicks =
         Math.min(MAX_DELAY_TICKS, copies * append.batch().bytes() / RELAYED_BYTES_PER_TICK);
     passages.add(new Passage(append.batch().last(), followers.now() + 2 + delayTicks));
@@ -108,7 +108,7 @@ final class FanOut {
     Map<Integer, Integer> relayByGroup =
         roles.chooseRelays(streaming, node -> fit(node, staleIndex));
     int groups = relayByGroup.size();
-    boolean isForked = machine.isHeavy();
+    boolean isForked = machine.isBranched();
     Map<Integer, List<Integer>> nodesByRelay = new TreeMap<>();
     relayByGroup.values().forEach(relay -> nodesByRelay.put(relay, new ArrayList<>()));
     for (int node : streaming) {
@@ -155,7 +155,7 @@ final class FanOut {
 
   /** At either level. */
   boolean relays(int node) {
-    return roles.relays(node) || (machine.isHeavy() && branches.hasRelayAt(node));
+    return roles.relays(node) || (machine.isBranched() && branches.hasRelayAt(node));
   }
 
   /** What the followers were last told. */

@@ -90,14 +90,14 @@ final class Roles {
 
   /**
    * The leader has more else to do than a relay has, so it sends half as many copies. A shared log
-   * has groups that are small enough to need no {@link Branches}, unless it is heavy.
+   * has either {@link Branches}, or groups that are small enough to need none.
    */
   int groups() {
     int members = replica.members().size();
     if (!machine.isShared()) {
       return Math.max(MIN_GROUPS, (int) Math.sqrt(members / 2.0));
     }
-    return machine.isHeavy()
+    return machine.isBranched()
         ? MIN_GROUPS
         : Math.max(MIN_GROUPS, Math.ceilDiv(members - 1, Branches.LEAST_GROUP_NODES - 1));
   }

@@ -53,7 +53,7 @@ final class Sequencer {
   /** A hand-over delays some callers, so those that only improve things come one at a time. */
   private static final int IMPROVE_EVERY_TICKS = 80;
 
-  /** Up to so many bytes a second, a relay on one core can send eight copies of the log. */
+  /** Up to so many bytes a second, a relay on one core can send nine copies of the log. */
   private static final long HEAVY_BYTES = 6_500_000;
 
   /** A change of relays reorders entries, so a heavy log stays so until it has fallen to this. */
@@ -312,7 +312,7 @@ final class Sequencer {
     return bytes;
   }
 
-  /** See {@link dev.escrow.raft.model.StateMachine#isHeavy}. */
+  /** Whether the log has too many bytes for one level of relays. */
   boolean isHeavy() {
     return isHeavy;
   }

@@ -758,8 +758,8 @@ public final class SharedLog {
     }
 
     @Override
-    public boolean isHeavy() {
-      return sequencer != null && sequencer.isHeavy();
+    public boolean isBranched() {
+      return !weighsDuties() || (sequencer != null && sequencer.isHeavy());
     }
 
     @Override
