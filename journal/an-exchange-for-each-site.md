@@ -2,7 +2,7 @@
 
 Status: stands, from protocol version 14.
 
-**Decision.** In a busy site of small machines, the primaries hand their datagrams to one node without other duties, once for each beat. That node trades one datagram for each beat with each other site's, as long as they fit in one. Nothing is read or merged on the way.
+**Decision.** In a busy site of small machines, the primaries hand their datagrams to one node that leads nothing, once for each beat. That node trades one datagram for each beat with each other site's, as long as they fit in one. Nothing is read or merged on the way.
 
 ## The problem
 

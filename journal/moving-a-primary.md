@@ -2,7 +2,7 @@
 
 Status: stands. Its room is known from protocol version 14.
 
-**Decision.** A primary that had slack under its last load stays where it is in a pause. One that has been full for a second hands over, but only to a teammate that has room and would need at least a quarter less of its core. Each node states its *headroom*: its idle time less twice what its host takes.
+**Decision.** A primary that had slack under its last load stays where it is in a pause, unless it has a second duty or is starved. One that has been full for a second hands over, but only to a teammate that has room and would need at least a quarter less of its core. Each node states its *headroom*: its idle time less twice what its host takes.
 
 ## The problem
 

@@ -2,6 +2,7 @@ package dev.escrow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.raft.wire.Wire;
 import dev.escrow.world.Wires;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A busy shared log whose relays are late. See journal/a-late-relay-in-a-flood.md. */
 @Tag("long")
@@ -42,7 +44,6 @@ class StragglersTest {
         .isLessThan(3.1);
   }
 
-  /** A second one would take the majority with it, and then the sequencer itself must resend. */
   @Test
   void norDoesOneOfFourInASingleLevel() {
     Site site = busy(1);
@@ -50,6 +51,19 @@ class StragglersTest {
 
     assertThat(relays(site)).hasSize(4);
     assertThat(copiesWhileRelaysStall(site, 1)).isLessThan(4.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two of four relays take the majority with them, so the sequencer itself resends",
+      withExceptions = KnownBug.class)
+  void norDoTwo() {
+    Site site = busy(1);
+    site.takeCensus();
+
+    double copies = copiesWhileRelaysStall(site, 2);
+    KnownBug.showsIf(copies >= 4.1 && copies < 4.5, copies + " copies");
+    assertThat(copies).isLessThan(4.1);
   }
 
   private static double copiesWhileRelaysStall(Site site, int count) {

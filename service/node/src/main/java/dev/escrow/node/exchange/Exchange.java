@@ -15,6 +15,7 @@ import dev.escrow.node.exchange.Bundle.Outgoing;
 import dev.escrow.node.exchange.Bundle.Piece;
 import dev.escrow.node.exchange.Bundle.Slip;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -38,18 +39,31 @@ final class Exchange {
 
   private static final long SHORTEST_GAP_NANOS = Millis.toNanos(4);
 
-  /** Far more than a beat brings a part, and far less than a message can hold. */
-  private static final int MOST_SLIPS = 1_024;
+  /** From each site, this is far more than a beat brings a part. All sites' fit in a message. */
+  private static final int MOST_SLIPS = 128;
 
   /** A part's primary at this site. */
   private static final class Near {
     final List<Slip> slips = new ArrayList<>();
+    final int[] slipsBySite = new int[Limits.MAX_SITES];
     int node = NOBODY;
     long epoch;
     long heardNanos;
     long clockNanos;
     boolean isServed;
     boolean hasBrought;
+
+    void keep(Slip slip) {
+      if (slipsBySite[slip.far().site()] < MOST_SLIPS) {
+        slipsBySite[slip.far().site()]++;
+        slips.add(slip);
+      }
+    }
+
+    void dropSlips() {
+      slips.clear();
+      Arrays.fill(slipsBySite, 0);
+    }
   }
 
   /** Another site's exchange. */
@@ -105,7 +119,7 @@ final class Exchange {
     // A primary that has been succeeded may still have its last words carried.
     if (near.node == NOBODY || bundle.epoch() >= near.epoch) {
       if (near.node != from) {
-        near.slips.clear();
+        near.dropSlips();
       }
       near.node = from;
       near.epoch = bundle.epoch();
@@ -208,8 +222,8 @@ final class Exchange {
     for (Piece piece : crossing.pieces()) {
       if (piece instanceof Carried it) {
         Near near = byPart.get(it.part());
-        if (near.node == it.receiver() && near.slips.size() < MOST_SLIPS) {
-          near.slips.add(new Slip(new NodeId(from.site(), it.sender()), it.datagram()));
+        if (near.node == it.receiver()) {
+          near.keep(new Slip(new NodeId(from.site(), it.sender()), it.datagram()));
         }
       } else if (piece instanceof Greeting greeting && far.node == from.number()) {
         far.heardNanos = now;
@@ -241,7 +255,7 @@ final class Exchange {
         near.node = NOBODY;
         near.isServed = false;
       }
-      near.slips.clear();
+      near.dropSlips();
     }
     if (isAwake) {
       long leastNanos = gapNanos / 2;
