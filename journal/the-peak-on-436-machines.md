@@ -144,3 +144,16 @@ After run 5, the same nodes took the peak's mix at rising rates, for 20 s each. 
 3. **A node with no duty still uses a quarter of its core,** and the 266 without one or with only a relay's use half of the 160. Every node receives and syncs every entry, and [the profile is flat](a-nodes-fixed-share.md).
 4. **Cold code.** A primary's paths run 60 times a second, and are not optimised for minutes. The cache is trained on an undivided cluster. Training it on a divided one is the cheapest thing left to try, and aims at the first 30 s and at hand-overs, three of which cost 7,000 to 23,000 late answers in run 5.
 5. **Far calls have 120 ms to spare at the median,** so they alone use up most of the target for late answers.
+
+## One machine, beside release 1.1.0
+
+`workloads/peak.json --nodes 3 --tls` ran on a quiet 32-core machine, on trained builds in turn, each with its own driver. Those sites are undivided, so they use almost none of this work, and the runs only show whether it cost anything.
+
+| Build | p50, ms | p99 | p99.9 | Late in the load | Late in the audit | CPU seconds per million |
+|---|--:|--:|--:|--:|--:|--:|
+| `bc1cc325`, whose host took 7% in the first run | 17.6; 8.2; 8.0 | 90; 64; 33 | 157; 145; 116 | 1,106; 214; 36 | 12,659; 2,726; 2,870 | 44.5; 47.2; 47.7 |
+| `3384af4b` | 8.8; 8.0; 8.0 | 85; 26; 47 | 210; 101; 154 | 485; 24; 179 | 1,175; 2,329; 1,658 | 48.2; 47.8; 47.6 |
+
+The newer build has both the best and the worst p99.9, and its median is 6% higher. Three runs cannot tell that from chance. No run had a wrong answer or an unsettled request. The target of no late answers is missed, mostly in the audit.
+
+Later commits limited three changes to the kinds of site in which they had been measured, and bounded the exchange's queue for each site. They were not run on separate machines.
